@@ -19,3 +19,4 @@ Comparing after the import was rejected, since rounds would commit meanwhile. So
 
 **Left.** The versions of imported libraries are not compared. Nor is a late module whose absolute and relative paths both differ between hosts.
 One that the launcher itself imports late, or that is imported before the first term, is compared only after it has executed.
+By reading, a round can commit before that comparison. `tests/known_issues/test_host_comparison.py` has the expected failures.

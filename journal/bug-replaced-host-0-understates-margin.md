@@ -10,7 +10,7 @@ host 0's history, so `runs/batteries.py` uses the log's level as a lower bound.
 `replicated-debits.jsonl`. The log's level counts only where it is above that replay's. The checker shares the list of loads, and integrates them itself.
 
 **Left.** The value is still an estimate: the log does not say what a silent satellite debited, and bundles from before the replication are missing.
-A run without replicated debits keeps the log's level.
+A run without replicated debits keeps the log's level. `tests/known_issues/test_host_limits.py` has the expected failure.
 
 **Cost.** With missing debits, the summary and the tables each read the log once more.
 

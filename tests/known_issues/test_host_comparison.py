@@ -1,0 +1,69 @@
+"""Open bugs in comparing the user's code and files between hosts."""
+
+import pytest
+from cluster.test_module_comparison import SETTINGS, wait_for_exit_statuses, write_project
+from cluster_support import HOST_COUNT
+from known_issues.support import guard_setup, mark_known_issue
+from runs.test_indirect_imports import ALGORITHM, LATE_IMPORT
+
+IMPORT_STATEMENT = 'importlib.import_module("library." + "optimizer")'
+EDITING_LOADER = """
+import contextlib, runpy
+
+def load_and_edit_module():
+    runpy.run_path(path := os.path.dirname(__file__) + "/constants.py")
+    with contextlib.suppress(FileNotFoundError):
+        os.replace(path + ".new", path)
+    runpy.run_path(path)
+"""
+PROJECTS = {
+    "data_file": (ALGORITHM + "open(__file__ + '.txt').read()", "entry.py.txt"),
+    "library_version": (
+        ALGORITHM + "import dependency",
+        "site-packages/dependency.py",
+    ),
+    "late_module_paths": (
+        LATE_IMPORT.replace('"library." + "optimizer"', '"late_" + "module"'),
+        "modules-{index}/late_module.py",
+    ),
+    "edited_late_module": (
+        LATE_IMPORT.replace(IMPORT_STATEMENT, "load_and_edit_module()") + EDITING_LOADER,
+        "constants.py.new",
+    ),
+}
+"""The source of entry.py, and the relative path of the file that differs between hosts."""
+
+
+@mark_known_issue("hosts compare only the user's modules, by path, at their first execution")
+@pytest.mark.parametrize("kind", PROJECTS)
+def test_hosts_refuse_a_different_file(start_host, tmp_path, kind):
+    source, relative_path = PROJECTS[kind]
+    settings, launchers = SETTINGS | {"cluster.failure_timeout_s": 30}, []
+    with guard_setup():
+        for index in range(HOST_COUNT):
+            environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
+            (path := directory / relative_path.format(index=index)).parent.mkdir(exist_ok=True)
+            path.write_text(f"SCALE = {index}")
+            if kind == "library_version":
+                (metadata := path.with_name(f"dependency-{index}.dist-info")).mkdir()
+                (metadata / "METADATA").write_text(f"Name: dependency\nVersion: {index}\n")
+                (metadata / "RECORD").write_text("dependency.py,,\n")
+            environment["PYTHONPATH"] += f":{path.parent}"
+            launchers.append(start_host(index, settings, environment))
+        exit_statuses = wait_for_exit_statuses(launchers)
+        assert 2 in exit_statuses or exit_statuses == [3, 0, 0], exit_statuses
+    assert 2 in exit_statuses
+
+
+@mark_known_issue("the handshake hashes no names, so etcd compares them only after execution")
+def test_handshake_refuses_swapped_module_contents(start_host, tmp_path):
+    source = ALGORITHM + "for name in 'ab': __import__('settings_' + name)"
+    settings, launchers = SETTINGS | {"cluster.stall_timeout_s": 8}, []
+    with guard_setup():
+        for index, names in enumerate(["ab", "ba"]):
+            environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
+            for scale, name in enumerate(names):
+                (directory / f"settings_{name}.py").write_text(f"SCALE = {scale}")
+            launchers.append(start_host(index, settings, environment))
+        assert set(wait_for_exit_statuses(launchers)) <= {2, 3}
+    assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
