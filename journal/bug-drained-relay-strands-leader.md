@@ -24,3 +24,5 @@ its budget. The rule now limits only a group that has fewer classes. That gives 
 **Still open.** As with slow links, the other group needs twice the satellites, and always the fastest downlink. A stranded leader keeps its lease, since `review_isolation` acts only if there is a suspect.
 
 **Tests.** The last three in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.
+
+**Left of the regression.** In one run of the next independent test, a satellite with nine of ten classes and 98% of the tiles still lost the lease, and the job missed its target. It has no test.
