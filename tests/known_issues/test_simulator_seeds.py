@@ -15,3 +15,8 @@ def test_ground_counts_all_debits_under_a_budget():
 @pytest.mark.parametrize("seed", [7400101, 7400947])
 def test_job_recovers_within_60_epochs(seed):
     assert run_seed(seed).failures == []
+
+
+@mark_known_issue("63 tiles are still missing at the simulator's recovery bound")
+def test_ground_restores_lost_tiles_within_the_recovery_bound():
+    assert run_seed(401025).failures == []
