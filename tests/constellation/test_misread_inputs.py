@@ -368,3 +368,30 @@ def test_second_column_beyond_the_written_precision_is_refused(headers, cells):
 def test_second_column_within_the_written_precision_is_accepted(headers, cells):
     contacts = read_contacts_csv(write_text(f"{HEADER},{headers}\ngs0,A,0,400,{cells}\n"))
     assert contacts.ends_s.tolist() == [400]
+
+
+@pytest.mark.parametrize("number_type", [float, np.float32])
+@pytest.mark.parametrize(("unit", "unit_s"), [("s", 1), ("ms", 0.001), ("min", 60), ("h", 3600)])
+def test_second_time_column_in_float32_is_accepted(number_type, unit, unit_s):
+    ends_s = np.random.default_rng(0).uniform(1, 1e6, 500)
+    others = map(number_type, ends_s.astype(np.float32) / unit_s)
+    rows = "".join(f"gs0,A,0,{a},1e9,{b!s}\n" for a, b in zip(ends_s, others, strict=True))
+    contacts = read_contacts_csv(write_text(f"{HEADER},Stop time ({unit})\n{rows}"))
+    assert contacts.ends_s.tolist() == ends_s.tolist()
+
+
+@pytest.mark.parametrize(
+    ("zero", "other_cells", "accepted_ms"),
+    [
+        ("0", "0,0", 0),
+        ("0.0", ",", 0),
+        ("0", "0.004,4", 0.4),
+        ("0.0", "0.009999999776482582,12", 3),
+        ("0.00", "0.00,2", 3),
+    ],
+)
+def test_zero_has_the_resolution_of_its_column(zero, other_cells, accepted_ms):
+    text = f"{HEADER},light_s,OWLT (ms)\ngs0,A,0,9,1e9,{other_cells}\ngs0,B,0,9,1e9,{zero},"
+    assert read_contacts_csv(write_text(f"{text}{accepted_ms}\n")).light_times_s[1] == 0
+    with pytest.raises(InputError, match=r"row 3: light_s .*states another value, '250'"):
+        read_contacts_csv(write_text(f"{text}250\n"))

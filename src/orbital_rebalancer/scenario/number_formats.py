@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 _GROUP_MARKS = {".": ",", ",": "."}
 _NEUTRAL_GROUP_MARKS = "' \u00a0\u2009\u202f\u2019"
+_MAX_FLOAT32_DIGIT_COUNT = 9
 
 
 def _compile_pattern(decimal_mark: str) -> re.Pattern[str]:
@@ -47,12 +48,36 @@ def compute_resolution(text: str, decimal_mark: str) -> float:
     """Return the unit of the last decimal of a number's text, or at most 1 if it has none.
 
     A single trailing zero, as in 7.0, is how a float rounded to an integer is printed.
+    A float32 that was printed as a float64, as in 6.670000076293945, has the decimals of 6.67.
     """
     number = text.translate(_TRANSLATIONS[decimal_mark]).removesuffix(".0")
+    if len(number.replace(".", "").strip("-0")) > _MAX_FLOAT32_DIGIT_COUNT:
+        with np.errstate(over="ignore"):
+            rounded = np.float32(number)
+        if math.isclose(rounded, float(number), rel_tol=1e-14):
+            number = np.format_float_positional(rounded)
     mantissa, _, exponent = number.lower().partition("e")
     scale = float(f"1e{exponent or 0}")
     decimal_count = len(mantissa.partition(".")[2])
     return scale * 10.0**-decimal_count if decimal_count else min(scale, 1.0)
+
+
+def compute_zero_resolution(cells: list[str], decimal_mark: str) -> float:
+    """Return the magnitude below which a value may have been rounded to a zero among cells.
+
+    A zero has no significant digit, so this is the finest resolution of the column. A column
+    with only 0 or 0.0 shows no rounding, and is exact.
+    """
+    texts = list(set(cells))
+    values = parse_numbers(texts, decimal_mark)
+    resolutions = [
+        # Six significant digits omit the representation error of a float32.
+        compute_resolution(f"{value:g}", ".") if value else compute_resolution(text, decimal_mark)
+        for text, value in zip(texts, values.tolist(), strict=True)
+        if math.isfinite(value)
+    ]
+    resolution = min(resolutions, default=0.0)
+    return resolution if resolution < 1 or values[np.isfinite(values)].any() else 0.0
 
 
 def find_decimal_mark(cells: Iterable[str], is_valid: Callable[[float], bool]) -> str | None:

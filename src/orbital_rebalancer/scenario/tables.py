@@ -20,6 +20,7 @@ from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resumin
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.number_formats import (
     compute_resolution,
+    compute_zero_resolution,
     find_decimal_mark,
     parse_numbers,
 )
@@ -42,8 +43,8 @@ UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite need
 _ROUNDING_TOLERANCE = 0.005
 """The relative error of three significant digits, as in a spreadsheet's 1.23E+09."""
 _TIMESTAMP_COLUMNS = ("start_s", "end_s", "time_s")
-_TIMESTAMP_TOLERANCE = 1e-12
-"""Only floating-point error: a timestamp's magnitude does not indicate its precision."""
+_TIMESTAMP_TOLERANCE = 4 * 2.0**-24
+"""Only four roundings to float32: a timestamp's magnitude does not indicate its precision."""
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
 _NUMBER_PATTERN = re.compile(r"\W*+\d[\d\s.,'eE+-]*")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
@@ -296,13 +297,17 @@ class CsvTable:
         tolerance = _TIMESTAMP_TOLERANCE if column in _TIMESTAMP_COLUMNS else _ROUNDING_TOLERANCE
         readings = np.column_stack([parse_numbers(cells, mark) for mark in ".,"])
         is_close = np.isclose(readings * factor, values[:, None], rtol=tolerance).any(1)
+        zero_resolution = compute_zero_resolution(first_cells, decimal_mark)
         for row_index in np.flatnonzero(np.isfinite(readings).any(1) & ~is_close).tolist():
             value, first_cell, cell = values[row_index], first_cells[row_index], cells[row_index]
+            is_zero_amount = value == 0 and column not in _TIMESTAMP_COLUMNS
             if math.isnan(value) or all(
                 abs(other * factor - value)
                 >= max(
                     compute_resolution(cell, mark) * factor,
-                    compute_resolution(first_cell, decimal_mark),
+                    zero_resolution
+                    if is_zero_amount
+                    else compute_resolution(first_cell, decimal_mark),
                 )
                 for other, mark in zip(readings[row_index], ".,", strict=True)
                 if math.isfinite(other)
