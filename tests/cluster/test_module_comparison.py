@@ -1,7 +1,16 @@
 """Hosts compare the modules that no import statement names."""
 
+import json
+import shutil
+import time
+
+import psutil
+from cli_runner import wait_until
 from cluster_support import HOST_COUNT
+from etcd_support import SECRET
 from runs.test_indirect_imports import LATE_IMPORT
+
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
 SETTINGS = {"training.algorithm": "entry:algorithm", "training.horizon_s": 50}
 PATH_DERIVED_NAME = """
@@ -10,6 +19,25 @@ path = __file__.replace("entry.py", "constants.py")
 spec = importlib.util.spec_from_file_location("constants_" + path.encode().hex(), path)
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules[spec.name])
+"""
+IMPORT_STATEMENT = 'importlib.import_module("library." + "optimizer")'
+GATED_LOADER = f"""
+def load_module():
+    if "/code-1/" not in __file__:  # The other hosts are a majority that can leave this one out.
+        return
+    open(__file__ + ".waiting", "w").close()
+    while not os.path.exists(os.path.dirname(__file__) + "/../released"):
+        pass  # A satellite that sleeps would count as hung.
+    {IMPORT_STATEMENT}
+"""
+DISCONNECTED_COMPARISON = """
+from orbital_rebalancer.runs import module_comparison
+
+def raise_unavailable(*arguments):
+    raise module_comparison.LogUnavailableError("no route")
+
+if "/code-1/" in __file__:
+    module_comparison._register_module = raise_unavailable
 """
 
 
@@ -53,3 +81,43 @@ def test_hosts_accept_equal_modules_in_different_directories(start_host, tmp_pat
     ]
     assert wait_for_exit_statuses(launchers)[1:] == [0] * (HOST_COUNT - 1)
     assert len(list(tmp_path.glob("code-*/library/*.used"))) == HOST_COUNT
+
+
+def test_etcd_pause_during_a_late_import_is_no_fault(start_host, tmp_path):
+    source = LATE_IMPORT.replace(IMPORT_STATEMENT, "load_module()") + GATED_LOADER
+    with run_local_etcd(tmp_path / "etcd", SECRET) as cluster:
+        settings = SETTINGS | {
+            "cluster.etcd_endpoints": json.dumps(list(cluster.endpoints)),
+            "cluster.failure_timeout_s": (failure_timeout_s := 3),
+        }
+        launchers = [
+            start_host(index, settings, write_project(tmp_path / f"code-{index}", 1, source))
+            for index in range(HOST_COUNT)
+        ]
+        wait_until(lambda: any(tmp_path.glob("code-*/*.waiting")))
+        processes = [psutil.Process(supervisor.pid) for supervisor in cluster.supervisors.values()]
+        processes += [child for process in processes for child in process.children()]
+        for process in processes:
+            process.suspend()
+        (tmp_path / "released").touch()
+        wait_until(lambda: any(tmp_path.glob("host-*/modules/*.pending")))
+        time.sleep(4 * failure_timeout_s)  # the duration of the fault
+        for process in reversed(processes):
+            process.resume()
+        assert wait_for_exit_statuses(launchers) == [3, 0, 0]
+    shutil.rmtree(tmp_path / "etcd")
+    summary = json.loads((launchers[0].directory / "summary.json").read_text())
+    assert summary["unscheduled_fault_count"] == summary["amendment_count"] == 0
+    assert summary["round_count"] > 0
+
+
+def test_host_that_alone_gets_no_approval_is_left_out(start_host, tmp_path):
+    source = LATE_IMPORT + DISCONNECTED_COMPARISON
+    launchers = [
+        start_host(index, SETTINGS, write_project(tmp_path / f"code-{index}", 1, source))
+        for index in range(HOST_COUNT)
+    ]
+    assert wait_for_exit_statuses(launchers) == [3, 0, 0]
+    summary = json.loads((launchers[0].directory / "summary.json").read_text())
+    assert summary["unscheduled_fault_count"] > 0
+    assert not (tmp_path / "code-1/library/optimizer.py.used").exists()

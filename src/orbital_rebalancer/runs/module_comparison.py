@@ -4,32 +4,35 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.runs.fingerprint import hash_value
 from orbital_rebalancer.runs.module_records import (
-    APPROVAL_POLL_INTERVAL_S,
     MODULE_RECORD_DIRECTORY,
-    PENDING_SUFFIX,
     ModuleRecord,
     read_module_record,
     record_executed_modules,
 )
+from orbital_rebalancer.runs.outputs import write_json
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runs.user_code import list_root_modules
+from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
 
+PENDING_SUFFIX = ".pending"
+APPROVAL_POLL_INTERVAL_S = 0.02
 MIN_BLOCKED_TIMEOUT_S = 60.0
 """Exceeds the timeout of a request to etcd."""
 
 
 @contextmanager
-def monitor_executed_modules(log: StoppedLog) -> Iterator[list[Task]]:
+def monitor_executed_modules(log: StoppedLog, counters: SharedCounters) -> Iterator[list[Task]]:
     """Record the executed modules. On several hosts, a fork executes only the job's versions.
 
     Yield the tasks that the launcher must supervise.
@@ -47,9 +50,18 @@ def monitor_executed_modules(log: StoppedLog) -> Iterator[list[Task]]:
         exempt_ids.add(os.getpid())
         _approve_records_forever(log)
 
+    def write_approved_record(record_path: Path, record: ModuleRecord) -> None:
+        if os.getpid() in exempt_ids:
+            write_json(record_path, record)
+            return
+        write_json(record_path.with_suffix(PENDING_SUFFIX), record)
+        while not record_path.exists():
+            counters.approval_poll_count[0] += 1
+            time.sleep(APPROVAL_POLL_INTERVAL_S)
+
     timeouts_s = settings.failure_timeout_s, max(settings.stall_timeout_s, MIN_BLOCKED_TIMEOUT_S)
     with (
-        record_executed_modules(scenario, directory, lambda: os.getpid() not in exempt_ids),
+        record_executed_modules(scenario, directory, write_approved_record),
         closing(Task("the module comparison", run_service, *timeouts_s, is_required=True)) as task,
     ):
         yield [task]

@@ -1,7 +1,6 @@
 """Records the hash of each module of the user's that any process of a run executes."""
 
 import os
-import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
@@ -23,8 +22,6 @@ from orbital_rebalancer.scenario.executed_files import list_executed_files, obse
 from orbital_rebalancer.scenario.schema import Scenario
 
 MODULE_RECORD_DIRECTORY = "modules"
-PENDING_SUFFIX = ".pending"
-APPROVAL_POLL_INTERVAL_S = 0.02
 
 
 class ModuleRecord(msgspec.Struct, frozen=True):
@@ -64,11 +61,13 @@ def hash_executed_modules(scenario: Scenario) -> set[str]:
 
 
 def record_executed_modules(
-    scenario: Scenario, directory: RunDirectory, needs_approval: Callable[[], bool] = lambda: False
+    scenario: Scenario,
+    directory: RunDirectory,
+    write_record: Callable[[Path, ModuleRecord], None] = write_json,
 ) -> AbstractContextManager[None]:
     """Inside the block, this process and its forks write a ModuleRecord for each new module.
 
-    If needs_approval(), the record gets PENDING_SUFFIX, and the import blocks until it is renamed.
+    The import blocks until write_record returns.
     """
     if (base_directory := _find_base_directory(scenario)) is None:
         return nullcontext()
@@ -85,12 +84,7 @@ def record_executed_modules(
             if not record_path.exists():
                 record = ModuleRecord(name, relative_path, hash_module(path))
                 output_directory.mkdir(exist_ok=True)
-                if needs_approval():
-                    write_json(record_path.with_suffix(PENDING_SUFFIX), record)
-                    while not record_path.exists():
-                        time.sleep(APPROVAL_POLL_INTERVAL_S)
-                else:
-                    write_json(record_path, record)
+                write_record(record_path, record)
                 sync_path(output_directory)
                 sync_path(directory.root)
 

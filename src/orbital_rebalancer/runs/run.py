@@ -76,6 +76,7 @@ from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_int
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
+from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.cluster import (
     bind_host,
     hand_over_history,
@@ -404,7 +405,8 @@ def _run_cluster(
     with contextlib.ExitStack() as stack:
         log_offsets = stack.enter_context(contextlib.ExitStack())
         log_offsets.enter_context(advance_log_offsets())
-        services = stack.enter_context(monitor_executed_modules(log))
+        counters = SharedCounters(len(topology.routes), topology.host_count)
+        services = stack.enter_context(monitor_executed_modules(log, counters))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster
@@ -424,6 +426,7 @@ def _run_cluster(
                     report_progress,
                     partial(_verify_stores, job, directory, topology.host_index),
                     [*services, *tasks],
+                    counters,
                 )
         except DivergenceError as error:
             if topology.host_index > 0:

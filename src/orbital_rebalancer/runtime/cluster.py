@@ -247,7 +247,8 @@ def run_host(
     directory: RunDirectory,
     on_progress: Callable[[Progress], None],
     write_inventory: Callable[[range], None],
-    tasks: Sequence[Task] = (),
+    tasks: Sequence[Task],
+    counters: SharedCounters,
 ) -> float:
     """Run this host's processes until the job has finished, and return the provisioning time.
 
@@ -258,7 +259,6 @@ def run_host(
     directory.history.mkdir(exist_ok=True)
     truncate_at_holes(directory.history)
     history_path = choose_history_path(directory.history, topology.host_index)
-    counters = SharedCounters(len(topology.routes), topology.host_count)
     workers = None
     if worker_count := count_model_workers(job.trainer.model):
         workers = ModelWorkers(job.trainer, job.dataset.validation, worker_count)

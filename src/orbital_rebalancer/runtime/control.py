@@ -102,6 +102,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """As in Host, but False once the launcher has begun an attempt."""
     filtered_hosts: list[int] = []
     """The hosts whose coordinators' ports do not accept this host's connections."""
+    approval_wait_s: float = 0.0
+    """ApprovalWait.total_s."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):
@@ -118,6 +120,8 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True):
     """Fills a TCP segment, so that a path that drops large packets also drops heartbeats."""
     is_in_disk_wait: bool = False
     """If set, the heartbeat does not count: the launcher has waited too long for its disk."""
+    log_reply_count: int = 0
+    """As in SharedCounters."""
 
 
 class HostWarnings(msgspec.Struct, frozen=True, tag=True):

@@ -22,6 +22,7 @@ from orbital_rebalancer.records.history import (
     UnscheduledFault,
 )
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
+from orbital_rebalancer.runtime.approval_wait import ApprovalWait
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
@@ -93,6 +94,7 @@ class Launcher:
         self._heartbeats = HeartbeatMonitor(
             host.topology.host_count, host.topology.host_index, self._settings.failure_timeout_s
         )
+        self._approval_wait = ApprovalWait(self._settings.failure_timeout_s)
         self._services: list[Task] = []
         self._self_test_limit_s: float | None = None
         self._injector = None
@@ -276,6 +278,7 @@ class Launcher:
             start_id=get_start_id(self._host.history_path),
             is_empty_replacement=self._host.is_empty_replacement and not self._term,
             filtered_hosts=self._host.counters.list_filtered_hosts(),
+            approval_wait_s=self._approval_wait.total_s,
         )
         self._notify_subscribers(status)
 
@@ -284,7 +287,8 @@ class Launcher:
         if self._stop.done():
             return
         self._leader.inspect_leader(elapsed_s := clock.measure_tick_s())
-        self._watchdog.inspect_processes(elapsed_s)
+        self._approval_wait.advance_time(self._host.counters.approval_poll_count[0], elapsed_s)
+        self._watchdog.inspect_processes(elapsed_s, self._approval_wait.is_exempt)
         self._heartbeats.advance_time(elapsed_s)
         self._send_status()
         has_worked = self._watchdog.is_busy or self._leader.has_progressed
@@ -338,6 +342,7 @@ class Launcher:
         elif self._stop.done():
             return
         elif isinstance(message, Heartbeat):
+            self._approval_wait.record_reply_count(message.host_index, message.log_reply_count)
             if self._heartbeats.record_heartbeat(message):
                 self._stalled_s = 0.0
         elif isinstance(message, HostWarnings):
