@@ -260,7 +260,8 @@ class SatelliteMachine:
         gauge = yield ReadGauge()
         free_s = max(time_s, self.earlier_deadline_s)
         account = apply_gauge(self._config.energy, self._account, gauge, free_s)
-        if gauge is None:  # income accrues from now on
+        if gauge is None:  # income accrues from now on, and the disk may lack any earlier hop
+            account = replace(account, clock_s=time_s)
             yield from self._save_account(account, time_s)
         return account
 

@@ -180,7 +180,7 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     pins: dict[int, Ranges] = {}
     """By epoch, the tiles with a receipt. They are kept until the ground has decided the epoch."""
     clock_s: float = 0.0
-    """The time of the last debit outside a plan."""
+    """The time of the last debit outside a plan, or of the replacement of a lost gauge."""
     rival: Rival | None = None
     tick_end_s: float = 0.0
     """The deadline of the last epoch in which it served reservations without a plan."""

@@ -121,7 +121,9 @@ def test_old_disk_during_a_failover_does_not_reuse_the_interval_of_an_uplink(tmp
     assert "link-overlap" not in get_violation_codes(cluster)
 
 
-@pytest.mark.parametrize(("ends_s", "expected_ready_s"), [([30.0], 10.0), ([20.0, 30.0], 30.0)])
+@pytest.mark.parametrize(
+    ("ends_s", "expected_ready_s"), [([30.0], 10.0), ([20.0, 30.0], 30.0), ([], 30.0)]
+)
 def test_repeated_hop_restarts_parcels_if_the_mailbox_also_lacks_an_earlier_hop(
     job, monkeypatch, ends_s, expected_ready_s
 ):

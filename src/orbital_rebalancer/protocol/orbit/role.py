@@ -117,8 +117,7 @@ class OrbitRole:
             return replace(self._build_status(), clock_s=account.clock_s, is_refused=True)
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
         if courier.time_s < account.clock_s and not (
-            is_repeated_hop
-            and all(end_s == time_s for _, end_s in self._list_unsaved_hops(account))
+            is_repeated_hop and {end_s for _, end_s in self._list_unsaved_hops(account)} == {time_s}
         ):
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
             if courier.has_budget and not (yield from self._drop_spent_state(account, time_s)):
