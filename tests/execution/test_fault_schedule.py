@@ -38,7 +38,8 @@ def test_fault_ends_at_the_first_boundary_after_its_duration(kind):
 
 
 def test_restarted_launcher_does_not_repeat_earlier_faults():
-    faults = [Fault(5, "wipe_disk", (0,), False, 0), Fault(5, "crash", (1,), True, 100)]
+    faults = [Fault(5, "wipe_disk", (0,), False, 0), Fault(5, "crash", (1,), False, 100)]
+    faults.append(Fault(5, "crash", (), True, 45))
     boundary = FaultSchedule(faults, LOCAL_SATELLITES).begin_attempt(5, 50, 60, {}, True, 50)
     assert (boundary.fired, boundary.dead) == ([], {1})
     assert (boundary.leader_fault, boundary.outage_s) == (None, 0)
@@ -58,7 +59,7 @@ def test_leader_faults_fire_once_in_order_and_their_outages_add_up():
     schedule = start_schedule(late, early)
     attempts = [(1, 1, 10), (2, 10, 20), (2, 10, 20), (2, 32, 35), (3, 35, 40)]
     boundaries = [schedule.begin_attempt(*attempt, {}) for attempt in attempts]
-    expected = [(None, 0), (early, 5), (late, 12), (None, 12), (None, 0)]
+    expected = [(None, 0), (early, 12), (late, 12), (None, 12), (None, 0)]
     assert [(boundary.leader_fault, boundary.outage_s) for boundary in boundaries] == expected
 
 
@@ -150,3 +151,19 @@ def test_resumed_time_service_does_not_fire_a_fault_again():
     resumed = FaultSchedule([fault], LOCAL_SATELLITES, schedule.checkpoint)
     for time_s in 14, 17:
         assert not resumed.begin_attempt(0, time_s, time_s, {}, is_led_by_ground=False).fired
+
+
+def test_outage_that_outlasts_the_last_commit_is_charged_after_a_time_service_boundary():
+    """The log of an earlier release can have a commit inside an outage."""
+    fault = Fault(25, "crash", (), True, 100)
+    schedule = start_schedule(fault)
+    schedule.begin_attempt(2, 40, 40, {}, is_led_by_ground=False)
+    boundary = schedule.begin_attempt(3, 40, 50, {}, charged_until_s=40)
+    assert (boundary.leader_fault, boundary.outage_s) == (fault, 85)
+
+
+def test_overlapping_outage_after_the_horizon_is_charged_but_not_recorded():
+    faults = [Fault(time_s, "crash", (), True, 100) for time_s in (5, 40, 60, 311)]
+    boundary = FaultSchedule(faults, LOCAL_SATELLITES, horizon_s=50).begin_attempt(1, 0, 10, {})
+    assert [event.time_s for event in boundary.begun] == [5, 40]
+    assert boundary.outage_s == 300

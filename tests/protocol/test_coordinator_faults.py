@@ -128,3 +128,28 @@ def test_outage_between_the_end_of_a_lease_and_its_last_deadline_is_charged(tmp_
     elapsed_s = cluster.leader.committed.time_s - list_records(cluster, Lease)[1].time_s
     assert elapsed_s - planned_s == pytest.approx(OUTAGE_S)
     assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_ground_commits_nothing_during_overlapping_outages(tmp_path, aggregator, is_restarted):
+    """The first outage begins at the last deadline of a run without outages."""
+    settings = {"training.horizon_s": 400, "training.target_accuracy": 0.4}
+    settings |= {"planner.policy": "none", "training.aggregator": aggregator}
+    job = build_mesh_job(tmp_path, **settings)
+    faults = [Fault(3, "wipe_disk", (1,), False, 1)] if aggregator == "orbit" else []
+    deadline_s = list_records(run_planned_job(job, faults), Plan)[-1].schedule.deadline_s
+    faults += [Fault(deadline_s + 25 * index, "crash", (), True, OUTAGE_S) for index in range(3)]
+    cluster = build_cluster(job, faults, job.planner)
+    while cluster.run_step():
+        if is_restarted and cluster.log.get_leadership().term > 1:
+            is_restarted = False
+            cluster.restart_job()
+    times_s = (commit.time_s for commit in list_records(cluster, Commit))
+    commit_s = min(time_s for time_s in times_s if time_s >= deadline_s)
+    assert 3 * OUTAGE_S - 1e-6 < commit_s - deadline_s < 4 * OUTAGE_S
+    starts_s = (plan.schedule.start_s for plan in list_records(cluster, Plan))
+    assert not any(deadline_s < start_s < faults[-1].end_s for start_s in starts_s)
+    events = (event for event in cluster.events if isinstance(event, FaultInjected))
+    assert len({event.fault_id for event in events}) == len(faults)
+    assert get_violation_codes(cluster) == set()

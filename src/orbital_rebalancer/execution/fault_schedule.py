@@ -15,6 +15,9 @@ from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 
+ROUNDING_TOLERANCE_S = 1e-6
+"""A commit's time is a sum of durations, so it can precede a charged fault's end_s by this much."""
+
 
 class Boundary(NamedTuple):
     """What a host does before an attempt, in the order of the fields."""
@@ -49,16 +52,28 @@ def _get_activation_s(fault: Fault) -> float:
     return fault.time_s - (fault.duration_s if fault.kind in OLD_COPY_FAULT_KINDS else 0.0)
 
 
+def _is_ground_outage(fault: Fault) -> bool:
+    return fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS
+
+
+def _has_ended(fault: Fault, time_s: float) -> bool:
+    return fault.time_s <= time_s and fault.end_s <= time_s + ROUNDING_TOLERANCE_S
+
+
 class FaultSchedule:
     """Pure bookkeeping for the host that runs satellites."""
 
     def __init__(
-        self, faults: Sequence[Fault], satellites: range, checkpoint: FaultCheckpoint | None = None
+        self,
+        faults: Sequence[Fault],
+        satellites: range,
+        checkpoint: FaultCheckpoint | None = None,
+        horizon_s: float = math.inf,
     ) -> None:
         self.checkpoint = checkpoint or FaultCheckpoint()
         self._epoch, self._epoch_start_s = 0, 0.0
         self._has_begun = False
-        self._rows, self._satellites = faults, satellites
+        self._rows, self._satellites, self._horizon_s = faults, satellites, horizon_s
         self._future_indices = sorted(
             (index for index, fault in enumerate(faults) if not fault.roles),
             key=lambda index: (_get_activation_s(faults[index]), index),
@@ -68,7 +83,8 @@ class FaultSchedule:
         self._begun_ids: set[str] = set()
         self._fired_ids: set[str] = set()
         self._leader_fault_ids: set[str] = set()
-        self._outages_s: dict[int, float] = defaultdict(float)
+        self._outages_s: dict[int, dict[str, float]] = defaultdict(dict)
+        """By epoch and fault id, the duration_s that the epoch is charged."""
 
     def begin_attempt(
         self,
@@ -82,11 +98,12 @@ class FaultSchedule:
         """Advance to the attempt of epoch that spans start_s to deadline_s.
 
         Unless is_led_by_ground, the coordinator's process is the time service, and is spared.
-        The log accounts for the coordinator's faults up to charged_until_s, whatever this host saw.
+        The log accounts for the outages that end by charged_until_s, whatever this host saw.
         """
         reached_s = start_s
         if not is_led_by_ground and start_s == deadline_s < self.checkpoint.start_s < math.inf:
             reached_s = deadline_s = self.checkpoint.start_s  # a new time service lags behind
+        plan_fault_ids = set(random_faults)
         random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
@@ -104,7 +121,7 @@ class FaultSchedule:
                 key: fault
                 for key, fault in random_faults.items()
                 if fault.end_s >= self._epoch_start_s
-                or (is_led_by_ground and fault.time_s > charged_until_s)
+                or (is_led_by_ground and not _has_ended(fault, charged_until_s))
             },
         )
         snapshots = [
@@ -115,7 +132,9 @@ class FaultSchedule:
         ]
         self._active |= new
         self._leader_fault_ids.update(
-            key for key, fault in self._active.items() if fault.time_s <= charged_until_s
+            key
+            for key, fault in self._active.items()
+            if _has_ended(fault, charged_until_s) and key not in plan_fault_ids
         )
         due = sorted(
             (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
@@ -126,10 +145,12 @@ class FaultSchedule:
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
             self._arm_ground_outages([key for _, key in due], start_s, boundary)
-        leader_fault = self._pop_leader_fault([key for _, key in due]) if is_led_by_ground else None
-        if leader_fault is not None:
+        leader_fault = None
+        if is_led_by_ground and (pending := [key for _, key in due if self._is_leader_fault(key)]):
+            self._charge_outages(epoch, charged_until_s, deadline_s, boundary)
+            self._leader_fault_ids.add(pending[0])
+            leader_fault = self._active[pending[0]]
             boundary.armed.append(msgspec.structs.replace(leader_fault, targets=()))
-            self._outages_s[epoch] += leader_fault.duration_s
         self._active = {  # a new time service may go back to the start of the epoch
             key: fault
             for key, fault in self._active.items()
@@ -140,7 +161,7 @@ class FaultSchedule:
         return boundary._replace(
             paused=boundary.paused - boundary.dead,
             leader_fault=leader_fault,
-            outage_s=self._outages_s.get(epoch, 0.0),
+            outage_s=sum(self._outages_s.get(epoch, {}).values(), 0.0),
         )
 
     def build_timeline(self, satellite_count: int) -> FaultTimeline:
@@ -155,7 +176,7 @@ class FaultSchedule:
             if fault.time_s <= boundary_s and fault.kind not in ("partition", "link_drop"):
                 for target in (node for node in fault.targets if node < satellite_count):
                     recoveries_s[target] = max(end_s, recoveries_s.get(target, 0.0))
-                if fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS:
+                if _is_ground_outage(fault):
                     ground_recovery_s = max(ground_recovery_s, end_s)
         next_fault_s = min((time_s for time_s in times_s if time_s > boundary_s), default=math.inf)
         return FaultTimeline(boundary_s, next_fault_s, recoveries_s, ground_recovery_s)
@@ -168,14 +189,17 @@ class FaultSchedule:
     def _list_local_targets(self, fault: Fault) -> list[int]:
         return [target for target in fault.targets if target in self._satellites]
 
-    def _advance_fault(self, key: str, start_s: float, boundary: Boundary) -> None:
-        fault = self._active[key]
-        satellites = self._list_local_targets(fault)
+    def _begin_fault(self, key: str, fault: Fault, boundary: Boundary) -> None:
         if key not in self._begun_ids:
             self._begun_ids.add(key)
             targets = (fault.targets, fault.includes_coordinator)
             interval = (fault.time_s, fault.duration_s)
             boundary.begun.append(FaultInjected(key, fault.kind, *targets, *interval))
+
+    def _advance_fault(self, key: str, start_s: float, boundary: Boundary) -> None:
+        fault = self._active[key]
+        satellites = self._list_local_targets(fault)
+        self._begin_fault(key, fault, boundary)
         if fault.time_s < start_s and key not in self._fired_ids:
             self._fired_ids.add(key)
             if fault.kind not in ("pause", "partition", "link_drop", "full_disk"):
@@ -192,21 +216,35 @@ class FaultSchedule:
     def _arm_ground_outages(self, keys: list[str], start_s: float, boundary: Boundary) -> None:
         for key in keys:
             fault = self._active[key]
-            if fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS:
-                if fault.time_s <= start_s:  # the lease may end before a later fault begins
+            if _is_ground_outage(fault):
+                if fault.end_s <= start_s:
                     self._leader_fault_ids.add(key)
-                if fault.end_s > start_s:
+                else:
                     boundary.armed.append(msgspec.structs.replace(fault, targets=()))
 
     def _is_leader_fault(self, key: str) -> bool:
         """Whether the fault has yet to stop a leader."""
-        fault = self._active[key]
-        is_pending = key not in self._leader_fault_ids
-        return is_pending and fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS
+        return key not in self._leader_fault_ids and _is_ground_outage(self._active[key])
 
-    def _pop_leader_fault(self, keys: list[str]) -> Fault | None:
-        key = next(filter(self._is_leader_fault, keys), None)
-        if key is None:
-            return None
-        self._leader_fault_ids.add(key)
-        return self._active[key]
+    def _charge_outages(
+        self, epoch: int, charged_until_s: float, deadline_s: float, boundary: Boundary
+    ) -> None:
+        """Charge epoch the outages up to deadline_s, and those that begin during their delay.
+
+        The latter find the coordinator down, so they stop no further leader.
+        """
+        faults = self._active | {f"row-{row}": self._rows[row] for row in self._future_indices}
+        outages_s, recovery_s = self._outages_s[epoch], deadline_s
+        keys = faults.keys() - self._leader_fault_ids - outages_s.keys()
+        outages = [(faults[key].time_s, key) for key in keys if _is_ground_outage(faults[key])]
+        for time_s, key in sorted(outages):
+            if time_s > recovery_s:
+                break
+            outages_s[key] = faults[key].duration_s
+            if time_s < charged_until_s:  # only the rest delays the ground
+                outages_s[key] = max(faults[key].end_s - charged_until_s, 0.0)
+            recovery_s += outages_s[key]
+            if time_s > deadline_s:
+                self._leader_fault_ids.add(key)
+            if time_s <= self._horizon_s:  # the job may end before another boundary
+                self._begin_fault(key, faults[key], boundary)

@@ -182,7 +182,7 @@ class BeginAttempt(Effect, frozen=True):
     earlier_deadline_s: float = -1.0
     """Faults aimed at a role up to this time have struck under an earlier plan."""
     charged_until_s: float = -1.0
-    """Earlier epochs and leases account for the coordinator's faults up to this time."""
+    """Earlier epochs and leases account for the coordinator's outages that end by this time."""
 
     @property
     def interval_s(self) -> tuple[float, float]:

@@ -60,7 +60,7 @@ class GroundLog:
         self.begun_epoch = 0
         """Of this term's last attempt."""
         self._charged_until_s = -1.0
-        """See BeginAttempt. A fault during a commit's outage_s belongs to the next epoch."""
+        """See BeginAttempt."""
         self.deferred_outage_s = 0.0
         """That of the last Commit, unless a Lease follows it."""
         self.first_funded_lease = 0
@@ -92,11 +92,10 @@ class GroundLog:
         is_suspension = isinstance(record, Continuation) and not record.polls_satellites
         self.suspended_finish = self.finish if is_suspension else None
         if isinstance(record, Commit | Lease):
-            is_lease = isinstance(record, Lease)
-            end_s = record.time_s if is_lease else self.open_plans[-1][0].schedule.deadline_s
-            self._charged_until_s = max(self._charged_until_s, end_s)
             deferred_s = record.deferred_outage_s if isinstance(record, Commit) else None
             self.deferred_outage_s = deferred_s or 0.0
+            end_s = record.time_s + self.deferred_outage_s
+            self._charged_until_s = max(self._charged_until_s, end_s)
         if isinstance(record, Plan):
             self.open_plans.append((upgrade_plan(record, self._config.scenario.training), prefix))
             if record.schedule.leader is None:

@@ -69,7 +69,8 @@ class Injector:
         with suppress(FileNotFoundError, msgspec.DecodeError):  # format 3 did not sync it
             data = self._checkpoint_path.read_bytes()
             checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)
-        self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
+        horizon_s = host.job.scenario.training.horizon_s
+        self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint, horizon_s)
         self.paused: set[int] = set()
         self._is_first_attempt = True
         self._paused_term: int | None = None

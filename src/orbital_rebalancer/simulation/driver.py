@@ -12,7 +12,7 @@ from typing import Any
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.execution.fault_gate import FaultGate
-from orbital_rebalancer.execution.fault_schedule import FaultSchedule
+from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.execution.random_faults import list_attempt_faults
@@ -98,7 +98,7 @@ class InProcessCluster:
         self.rewrite_message: Callable[[int, Message], Message] = lambda _, message: message
         """Applied to each (endpoint, message) before its delivery."""
         self._deliveries: deque[tuple[int, bytes | Timeout | Tick]] = deque()
-        self._schedule = FaultSchedule(job.faults, range(len(segments)))
+        self._schedule = self._build_fault_schedule(None)
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._killed: set[int] = set()
         self._volatile_states: dict[int, VolatileState] = {}
@@ -107,6 +107,10 @@ class InProcessCluster:
         self.disks = [node.disk for node in self._nodes]
         self.satellites = [self.start_satellite(index) for index in range(len(segments))]
         self.start_leader()
+
+    def _build_fault_schedule(self, checkpoint: FaultCheckpoint | None) -> FaultSchedule:
+        job, satellites = self.job, range(self.job.world.satellite_count)
+        return FaultSchedule(job.faults, satellites, checkpoint, job.scenario.training.horizon_s)
 
     def start_satellite(self, satellite: int) -> SatelliteExecutor:
         """Return a new executor that has recovered from the disk of satellite."""
@@ -164,7 +168,7 @@ class InProcessCluster:
         self.events += [HostStopped(), HostStarted(FORMAT_VERSION, 0, 0, len(satellites), None)]
         self._deliveries.clear()
         self._begun_plans.clear()
-        self._schedule = FaultSchedule(self.job.faults, satellites, self._schedule.checkpoint)
+        self._schedule = self._build_fault_schedule(self._schedule.checkpoint)
         self.satellites = list(map(self.start_satellite, satellites))
         self.start_leader()
 

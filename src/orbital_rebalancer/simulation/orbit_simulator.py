@@ -184,7 +184,11 @@ class OrbitSimulation(Simulation):
         self._fault_end_s = max([self._fault_end_s, *(fault.end_s for fault in faults)])
         new_faults = {f"{tag.term}-{tag.epoch}-{index}": row for index, row in enumerate(faults)}
         boundary = self._schedule.begin_attempt(
-            tag.epoch, *effect.interval_s, new_faults, effect.is_led_by_ground
+            tag.epoch,
+            *effect.interval_s,
+            new_faults,
+            effect.is_led_by_ground,
+            effect.charged_until_s,
         )
         self.events += boundary.begun
         self._armed, self._gates = boundary.armed, {}

@@ -1,8 +1,6 @@
-"""Open bug: after a lease, the time service discards an outage between two ground epochs."""
+"""Overlapping outages of the coordinator after a lease, on real processes."""
 
 from itertools import combinations
-
-from known_issues.support import guard_setup, mark_known_issue
 
 import orbital_rebalancer as orbital
 
@@ -27,15 +25,13 @@ FAULTS = f"""time_s,kind,target,duration_s
 """
 
 
-@mark_known_issue("the time service marks an outage as charged although no lease is open")
 def test_outage_between_a_deadline_and_its_commit_is_charged_after_a_lease(tmp_path):
     rows = ["source,target,start_s,end_s,rate_bps,reverse_rate_bps", "gs0,sat0,0,50000,1e9,1e6"]
     rows += [f"sat{a},sat{b},0,50000,2e9,2e9" for a, b in combinations(range(4), 2)]
     (tmp_path / "contacts.csv").write_text("\n".join(rows))
     (tmp_path / "faults.csv").write_text(FAULTS)
     (tmp_path / "scenario.toml").write_text(SCENARIO)
-    with guard_setup():
-        scenario = orbital.load_scenario(tmp_path / "scenario.toml")
-        summary = orbital.run(scenario, output=tmp_path / "run").summary
-        assert summary["restored_tile_count"] == 300
+    scenario = orbital.load_scenario(tmp_path / "scenario.toml")
+    summary = orbital.run(scenario, output=tmp_path / "run").summary
+    assert summary["restored_tile_count"] == 300
     assert summary["restoration_s"] > OUTAGE_S
