@@ -25,5 +25,4 @@ the omitted bundles were 0.2% of their energy or less. That is the predictor's e
 **Regression.** The independent test of the fix found that every notice was priced on the Grant's route. After one slow first pass, `plan` refused 1.2 Wh for a job that needed 0.64 Wh.
 With a contact table, each notice is now routed at its own time, which costs one route search per heartbeat (`test_forecast_prices_each_notice_on_the_uplink_of_its_time`).
 
-**Open: a regression of that repair,** found by its independent test. Notices are also counted during a contact gap, so `plan` refused 2 Wh for a job that needs 1.48 Wh
-(`tests/known_issues/test_forecast_counts_notices_in_contact_gap.py`). To try: count no further notice before the last one arrives.
+That repair had [a regression of its own](bug-forecast-prices-notices-in-contact-gap.md).

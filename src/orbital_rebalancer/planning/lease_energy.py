@@ -14,6 +14,7 @@ from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.snapshots import count_grant_bits
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.lease_rules import (
@@ -32,8 +33,7 @@ from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 MAX_ROUTED_ORBIT_COUNT = 1.0
 """Distant contacts are slow to generate, so later checkpoints cost the mean of the earlier ones."""
 NOTICE_BYTES = 1300
-GRANT_BYTES, GRANT_BYTES_PER_SATELLITE = 2500, 30
-"""Typical sizes with the parcel's header. A Grant may carry a model in addition."""
+"""The typical size with the parcel's header."""
 
 
 class LeaseEnergy(NamedTuple):
@@ -95,7 +95,7 @@ def predict_lease_energy(
     target_count = final.round_count + rest.round_count
     surplus_wh = round_wh * max(len(times_s) - target_count, 0)
     spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
-    notices_wh = _predict_notices(world, times_s, leaders, notice_wh)
+    notices_wh = _predict_notices(world, times_s, leaders, notice_wh, scenario.training.horizon_s)
     spent_wh += notice_wh + float(notices_wh.sum())
     if final.leader is None or not checkpoints_wh:
         return LeaseEnergy(spent_wh + grant_wh, spent_wh, grant_wh)
@@ -119,7 +119,7 @@ def _predict_uplinks(
     for snapshot, schedule in zip(snapshots[:-1], schedules, strict=True):
         if snapshot.leader is None and schedule.successor is not None:
             bits = planner.strategy.count_granted_model_bits(snapshot)
-            bits += 8 * (GRANT_BYTES + GRANT_BYTES_PER_SATELLITE * world.satellite_count)
+            bits += count_grant_bits(world)
             # Computed uplinks all have one rate, and distant ones are slow to generate.
             routed_bits = 8 * NOTICE_BYTES if world.contacts.is_computed else bits
             request = RouteRequest(ground, schedule.successor, schedule.deadline_s, routed_bits)
@@ -129,20 +129,27 @@ def _predict_uplinks(
 
 
 def _predict_notices(
-    world: World, times_s: FloatArray, leaders: IntArray, notice_wh: float
+    world: World, times_s: FloatArray, leaders: IntArray, notice_wh: float, horizon_s: float
 ) -> FloatArray:
     """Return, per round, the watt-hours of the Notice that answers its heartbeat, if it has one.
 
-    Computed uplinks all cost notice_wh. Those of a table may differ from pass to pass.
+    Computed uplinks all cost notice_wh. Those of a table may differ from pass to pass, so each
+    Notice is routed behind the earlier ones when its heartbeat arrives, if that is by horizon_s.
     """
-    notices_wh, due_s = np.zeros(len(times_s)), 0.0
+    notices_wh, due_s, free_s = np.zeros(len(times_s)), 0.0, dict[int, float]()
+    ground = world.satellite_count
     for index, (time_s, leader) in enumerate(zip(times_s.tolist(), leaders.tolist(), strict=True)):
-        if leader >= 0 and time_s > due_s:
-            if not world.contacts.is_computed:
-                request = RouteRequest(world.satellite_count, leader, time_s, 8 * NOTICE_BYTES)
-                notice_wh = route_bundle(world, request).energy_wh
+        if leader < 0 or time_s <= due_s:
+            continue
+        due_s = time_s + max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+        if world.contacts.is_computed:
             notices_wh[index] = notice_wh
-            due_s = time_s + max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+            continue
+        arrival_s = route_bundle(world, RouteRequest(leader, ground, time_s, 1.0)).arrival_s
+        if arrival_s <= horizon_s:
+            request = RouteRequest(ground, leader, arrival_s, 8 * NOTICE_BYTES, free_s)
+            if (routing := route_bundle(world, request)).routes:
+                notices_wh[index], free_s = routing.energy_wh, routing.free_s
     return notices_wh
 
 

@@ -13,7 +13,14 @@ from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
 
-LEASE_BITS = 8 * 20e3
+GRANT_BYTES, GRANT_BYTES_PER_SATELLITE = 2500, 30
+MAX_LEASE_BITS = 8 * 20e3
+"""The bound on count_grant_bits for the predicted arrival of a lease."""
+
+
+def count_grant_bits(world: World) -> int:
+    """Return the typical size of a Grant with the parcel's header, and without a model."""
+    return 8 * (GRANT_BYTES + GRANT_BYTES_PER_SATELLITE * world.satellite_count)
 
 
 def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
@@ -99,7 +106,8 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     if schedule.successor is None:
         return snapshot
     path = decode_state(snapshot).path
-    bits = LEASE_BITS if snapshot.leader is None else path.state_bits
+    lease_bits = min(count_grant_bits(world), MAX_LEASE_BITS)
+    bits = lease_bits if snapshot.leader is None else path.state_bits
     if path.uplink_s:
         snapshot = delay_snapshot(snapshot, world, path.uplink_s)
     arrival_s = min(estimate_arrival(world, snapshot, schedule.successor, bits), energy.end_s)

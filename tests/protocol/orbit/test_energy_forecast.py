@@ -53,3 +53,23 @@ def test_forecast_prices_each_notice_on_the_uplink_of_its_time(tmp_path):
     job = build_mesh_job(tmp_path, **settings)
     debited_wh = sum_debits_wh(run_planned_job(job))
     assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
+
+
+FIRST_PASS_ROW = "gs0,sat0,0,10,1e9,1e9"
+GROUND_ROWS = {
+    "queued_notices": [FIRST_PASS_ROW, "gs1,sat0,300,330,1e3,1e9", "gs0,sat0,330,9000,1e9,1e9"],
+    "uplink_only": [FIRST_PASS_ROW, "gs1,sat0,10,300,2e3,0", "gs0,sat0,300,9000,1e9,1e9"],
+    "pass_after_horizon": [FIRST_PASS_ROW, "gs1,sat0,1000,9000,1e3,1e9"],
+    "slow_pass_after_gap": [FIRST_PASS_ROW, "gs1,sat0,200,9000,2e3,1e9"],
+    "short_passes": [f"gs0,sat0,{start_s},{start_s + 12},4e3,1e9" for start_s in range(0, 900, 25)],
+}
+
+
+@pytest.mark.parametrize("case_name", GROUND_ROWS)
+def test_forecast_matches_the_debits_across_contact_gaps(tmp_path, case_name):
+    rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)] + GROUND_ROWS[case_name]
+    settings = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
+    settings |= {"energy.compute_w": 1, "training.model_bytes": 1e6, "training.horizon_s": 400}
+    job = build_mesh_job(tmp_path, **settings)
+    debited_wh = sum_debits_wh(run_planned_job(job))
+    assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
