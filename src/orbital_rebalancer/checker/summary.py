@@ -135,7 +135,7 @@ def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> 
             key = "surplus_round_count" if state in surplus else "abandoned_round_count"
             counts[key] += state.round_count - state.parent.round_count
     has_later_round = bool(leased) and log.head.round_count > leased[-1].round_count
-    may_ignore = _precedes_format_6(summary, log)
+    may_ignore = _precedes_format(summary, log, 6)
     if has_later_round and not (may_ignore and summary.get("surplus_round_count")):
         return {"abandoned_round_count": sum(counts.values()), "surplus_round_count": 0.0}
     return counts
@@ -182,6 +182,21 @@ def _sum_energy(
     return {"energy_wh": energy_wh, "transfer_energy_wh": transfer_wh}, not all(charges)
 
 
+def _sum_later_hop_energy(
+    log: LogReplay, world: WorldRecord, commits: list[Commit], time_s: float
+) -> float:
+    """Return the watt-hours that commits have charged for the parts of tile hops after time_s."""
+    energy_j = 0.0
+    for commit in commits:
+        hops = log.plans[commit.epoch, 0].plan.schedule.select_tile_hops()
+        hops = hops[(hops["end_s"] > time_s) & (hops["contact"] != LOOPBACK_CONTACT)]
+        refusers = [satellite for attempt, satellite, _ in commit.refusals if attempt == 0]
+        for end, ratings_w in ("source", world.transmit_w), ("target", world.receive_w):
+            rows = hops[(hops[end] < len(ratings_w)) & ~np.isin(hops[end], refusers)]
+            energy_j += ratings_w[rows[end]] @ (rows["end_s"] - rows["start_s"].clip(min=time_s))
+    return float(energy_j) / 3600
+
+
 def _find_missing_debits(log: LogReplay, history: History, commits: list[Commit]) -> BoolArray:
     """Return which satellites reported in one of commits without a Debited event for its epoch."""
     debits = history.debits
@@ -213,9 +228,9 @@ def has_earlier_format(summary: Mapping[str, object]) -> bool:
     return summary.get("format_version") in (1, 2, 3)
 
 
-def _precedes_format_6(summary: Mapping[str, object], log: LogReplay) -> bool:
-    has_earlier_finish = log.finish is not None and log.finish.format_version < 6
-    return has_earlier_finish and summary.get("format_version") in (1, 2, 3, 4, 5)
+def _precedes_format(summary: Mapping[str, object], log: LogReplay, version: int) -> bool:
+    has_earlier_finish = log.finish is not None and log.finish.format_version < version
+    return has_earlier_finish and summary.get("format_version") in range(1, version)
 
 
 def _derive_test_scores(summary: Mapping[str, object]) -> dict[str, float]:
@@ -261,6 +276,13 @@ def check_summary(
         if splits_epochs and epoch.number not in result_epochs
     }
     energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s, shares)
+    # Before format version 7, the energy and the margin included hops that were debited in advance.
+    has_prepaid_hops = not _precedes_format(summary, log, 7) and any(
+        epoch.commit and epoch.plans[0].schedule.has_prepaid_hops() for epoch in log.epochs
+    )
+    if has_prepaid_hops:
+        later_wh = _sum_later_hop_energy(log, world, commits, mission_time_s)
+        energies_wh = {key: max(value - later_wh, 0.0) for key, value in energies_wh.items()}
     expected = energies_wh | {
         "reached_target": finish.status == "reached",
         "mission_time_s": mission_time_s,
@@ -275,7 +297,7 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    may_use_first_routes = _precedes_format_6(summary, log)
+    may_use_first_routes = _precedes_format(summary, log, 6)
     stated_bits = summary.get("moved_bits")
     if not (
         may_use_first_routes
@@ -287,7 +309,8 @@ def check_summary(
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]
-        if log.first_lease:  # a satellite with a missing debit has only estimates of its margin
+        if log.first_lease or has_prepaid_hops:
+            # A satellite with a missing debit has only estimates of its margin.
             satellites = np.flatnonzero(_find_missing_debits(log, history, commits))
             caps_wh = np.maximum(margins_wh[satellites], compute_margin_bounds(satellites))
             expected["min_reserve_margin_wh"] = float(caps_wh.min(initial=debits.min_margin_wh))
@@ -321,7 +344,7 @@ def check_summary(
                 expected[key] = expected.get(key, 0.0) + value
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
-    if _precedes_format_6(summary, log):  # These may omit the cut-off satellites.
+    if _precedes_format(summary, log, 6):  # These may omit the cut-off satellites.
         # They also count only the faults that host 0 recorded.
         bounds["fault_count"] = has_faults * len(history.fault_ids[0]), bounds["fault_count"][1]
         key = "missed_update_count"
@@ -342,6 +365,8 @@ def check_summary(
         if isinstance(actual, float) and is_lower_bound and key in energies_wh:
             actual = min(actual, value)
         tolerance = ENERGY_TOLERANCE_WH if key == "min_reserve_margin_wh" else 0.0
+        if has_prepaid_hops and key in energies_wh:  # the subtraction can cancel all digits
+            tolerance = 1e-10 * later_wh
         if not isinstance(actual, int | float) or not math.isclose(
             actual, value, rel_tol=1e-10, abs_tol=tolerance
         ):

@@ -142,3 +142,7 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
         """Return a copy of the rows of hops that carry tiles."""
         tile_hops: RecordArray = self.hops[self.hops["kind"] == HopKind.TILES]
         return tile_hops
+
+    def has_prepaid_hops(self) -> bool:
+        """Whether a transfer outlasts the epoch, which is charged for all of it."""
+        return bool((self.select_tile_hops()["end_s"] > self.deadline_s).any())

@@ -128,7 +128,7 @@ class BatterySeries:
     def compute_levels(self, commit: Commit) -> tuple[FloatArray, FloatArray]:
         """Return each satellite's level at commit, and its lowest since the previous commit."""
         self._pending_reports[commit.epoch] = commit.reported.copy()
-        if not self._reader.orbit_head_hash:  # After the first lease, the log has only estimates.
+        if self._reader.has_exact_levels:
             self._logged_end_s = commit.time_s
             return commit.levels_wh, commit.min_levels_wh
         self._replay.add_reports(self._pending_reports)

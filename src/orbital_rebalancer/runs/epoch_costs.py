@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
 from orbital_rebalancer.records.run_directory import WorldRecord
@@ -10,13 +10,20 @@ from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
 
 
+def _compute_hop_powers(
+    hops: RecordArray, transmit_w: FloatArray, receive_w: FloatArray
+) -> FloatArray:
+    source_w, target_w = (
+        np.append(values_w, 0.0)[hops[end].clip(max=len(values_w))]
+        for end, values_w in (("source", transmit_w), ("target", receive_w))
+    )
+    return np.asarray(source_w + target_w)
+
+
 def compute_hop_energy(world: WorldRecord, hops: RecordArray) -> float:
     """Return the watt-hours that the satellites at both ends of hops draw."""
-    hops, satellite_count = hops[hops["contact"] != LOOPBACK_CONTACT], len(world.transmit_w)
-    powers_w = sum(
-        np.append(values_w, 0.0)[hops[end].clip(max=satellite_count)]
-        for end, values_w in (("source", world.transmit_w), ("target", world.receive_w))
-    )
+    hops = hops[hops["contact"] != LOOPBACK_CONTACT]
+    powers_w = _compute_hop_powers(hops, world.transmit_w, world.receive_w)
     return float((powers_w * (hops["end_s"] - hops["start_s"])).sum()) / 3600
 
 
@@ -52,6 +59,28 @@ def compute_move_energy(world: WorldRecord, epoch: LoggedEpoch) -> float:
     hops = schedule.select_tile_hops()
     move_hops = hops[is_move[hops["transfer"]]]
     return energy_wh * compute_hop_energy(world, move_hops) / compute_hop_energy(world, hops)
+
+
+def build_prepaid_loads(world: WorldRecord, epoch: LoggedEpoch) -> FloatArray:
+    """Return (start_s, end_s, power_w, is_move) of the charged tile hops that outlast epoch."""
+    schedule, satellite_count = epoch.plans[0].schedule, len(world.transmit_w)
+    hops = schedule.select_tile_hops()
+    hops = hops[(hops["end_s"] > schedule.deadline_s) & (hops["contact"] != LOOPBACK_CONTACT)]
+    refusals = epoch.commit.refusals
+    is_charged = np.ones(satellite_count, bool)
+    is_charged[[satellite for attempt, satellite, _ in refusals if attempt == 0]] = False
+    powers_w = _compute_hop_powers(
+        hops, world.transmit_w * is_charged, world.receive_w * is_charged
+    )
+    is_move = schedule.transfers["source"][hops["transfer"]] < satellite_count
+    return np.column_stack((hops["start_s"], hops["end_s"], powers_w, is_move))
+
+
+def sum_prepaid_energy(loads: FloatArray, time_s: float) -> tuple[float, float]:
+    """Return the watt-hours that build_prepaid_loads rows draw after time_s: all, and of moves."""
+    starts_s, ends_s, powers_w, is_move = loads.T
+    energies_wh = powers_w * (ends_s - starts_s.clip(min=time_s)).clip(min=0.0) / 3600
+    return float(energies_wh.sum()), float(energies_wh @ is_move)
 
 
 def find_emptied_satellites(state: CommittedState) -> BoolArray:

@@ -106,6 +106,8 @@ class LogReader:
         """The digest of the last committed entry that a satellite could extend."""
         self.has_later_round = False
         """Whether the ground has led a round after that entry."""
+        self.has_exact_levels = True
+        """False after a lease, whose levels are estimates, or a commit that prepays later hops."""
 
     def get_leader_name(self, leader: int | None) -> str:
         return "ground" if leader is None else self.genesis.node_names[leader]
@@ -128,6 +130,7 @@ class LogReader:
                 previous, committed = committed, committed.apply_commit(plans[0], record)
                 rule.add_commit(plans[0], record, committed)
                 opening_plans[record.epoch] = plans[0]
+                self.has_exact_levels &= not plans[0].schedule.has_prepaid_hops()
                 deliveries = _list_deliveries(opening_plans, record)
                 yield LoggedEpoch(
                     plans, record, previous, committed, is_in_results, deliveries, time_s, outage_s
@@ -179,6 +182,7 @@ class LogReader:
                     leader = record.holder if isinstance(record, Lease) else get_author(record)
                     if leader is not None:
                         self.orbit_head_hash, self.has_later_round = digest, False
+                        self.has_exact_levels = False
                     elif isinstance(record, Commit) and record.get_round() is not None:
                         self.has_later_round = True
                     yield record, time_s

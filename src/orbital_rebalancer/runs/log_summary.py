@@ -17,9 +17,11 @@ from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 from orbital_rebalancer.records.transfers import ROW_BITS, RouteLengths
 from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.epoch_costs import (
+    build_prepaid_loads,
     compute_move_energy,
     compute_started_shares,
     count_missed_updates,
+    sum_prepaid_energy,
 )
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.fault_history import (
@@ -92,6 +94,8 @@ class LogSummary:
         """Of the last commit, so that the next one counts a leader whose lease was revoked."""
         self._late_charges: list[tuple[Schedule, float, float]] = []
         """(schedule, energy_wh, transfer_energy_wh) of orbit epochs delivered after the result."""
+        self._prepaid_loads: FloatArray = np.empty((0, 4))
+        """The build_prepaid_loads rows that totals includes, and that may end after the result."""
 
     @property
     def transfers(self) -> list[TransferRow]:
@@ -127,6 +131,8 @@ class LogSummary:
             return
         self.committed, self.mission_time_s = epoch.committed, epoch.ground_time_s
         self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
+        loads = np.vstack((self._prepaid_loads, build_prepaid_loads(self._world, epoch)))
+        self._prepaid_loads = loads[loads[:, 1] > self.mission_time_s]
         self._reported_by_epoch[commit.epoch] = commit.reported.copy()
         self.max_planning_wall_s = max(self.max_planning_wall_s, plans[0].planning_wall_s)
         self.max_plan_age_s = max(self.max_plan_age_s, schedule.plan_age_s)
@@ -173,6 +179,7 @@ class LogSummary:
             self.best = self.committed
         added = {name: int(totals[name] - self._version_totals[name]) for name in totals}
         self._version_totals, schedule = dict(totals), epoch.plans[0].schedule
+        prepaid_wh, _ = sum_prepaid_energy(self._prepaid_loads, version.time_s)
         self.rounds.append(
             RoundRow(
                 round=int(totals["round_count"]),
@@ -186,7 +193,7 @@ class LogSummary:
                 sample_count=added["trained_sample_count"],
                 amendment_count=len(epoch.plans) - 1,
                 moved_tile_count=self.committed.moved_tile_count,
-                energy_wh=totals["energy_wh"],
+                energy_wh=totals["energy_wh"] - prepaid_wh,
                 epoch_wall_s=epoch.commit.wall_s,
                 algorithm=schedule.get_recipe().algorithm,
                 training_loss=outcome.loss,
@@ -230,7 +237,7 @@ class LogSummary:
         paused_s = self.totals["paused_satellite_s"] - self._version_totals["paused_satellite_s"]
         cause = "no satellite could exchange the model with the ground within "
         cause += "training.max_contact_wait_s"
-        if self._reader.orbit_head_hash:
+        if not self._reader.has_exact_levels:
             cause = "no leading satellite could train and deliver a checkpoint"
         if paused_s:
             cause += f" and afford it ({paused_s:,.0f} satellite-seconds paused for lack of energy)"
@@ -253,9 +260,9 @@ class LogSummary:
     def compute_lowest_levels(self) -> FloatArray:
         """Return each satellite's lowest level up to mission_time_s, in watt-hours.
 
-        After the first lease, the levels in the log are only estimates.
+        They follow from the debits, unless the levels in the log are exact.
         """
-        if self._reader.orbit_head_hash:
+        if not self._reader.has_exact_levels:
             return compute_min_levels(
                 self._reader.directory,
                 self._world,
@@ -273,7 +280,7 @@ class LogSummary:
         }
 
     def _summarize_orbit_work(self) -> dict[str, float]:
-        """Return the totals that include the work outside the committed epochs."""
+        """Return the totals that include work outside the committed epochs, or omit later hops."""
         reader, totals, time_s = self._reader, self.totals, self.mission_time_s
         epochs = list_uncommitted_epochs(reader, self._world)
         loads = read_unplanned_loads(reader.directory) if reader.orbit_head_hash else []
@@ -294,11 +301,13 @@ class LogSummary:
         ]
         energies_wh, transfers_wh, shares, transfer_shares = np.array(rows).reshape(-1, 4).T
         epochs_s = sum(totals[name] for name in EPOCH_TIME_NAMES)
+        prepaid_wh, prepaid_move_wh = sum_prepaid_energy(self._prepaid_loads, time_s)
         return {
-            "energy_wh": totals["energy_wh"] + float((energies_wh * shares).sum()),
-            "transfer_energy_wh": totals["transfer_energy_wh"]
+            "energy_wh": totals["energy_wh"] - prepaid_wh + float((energies_wh * shares).sum()),
+            "move_energy_wh": max(totals["move_energy_wh"] - prepaid_move_wh, 0.0),
+            "transfer_energy_wh": max(totals["transfer_energy_wh"] - prepaid_wh, 0.0)
             + float((transfers_wh * transfer_shares).sum()),
-            "energy_after_target_wh": float((energies_wh * (1 - shares)).sum()),
+            "energy_after_target_wh": prepaid_wh + float((energies_wh * (1 - shares)).sum()),
             "store_and_forward_s": max(0.0, round(self.mission_time_s - epochs_s, 6)),
             "abandoned_round_count": sum(row.has_round and row.is_abandoned for row in epochs),
             "surplus_round_count": sum(row.has_round and not row.is_abandoned for row in epochs),

@@ -1,0 +1,73 @@
+"""A summary cuts the transfers that were debited in advance at the mission time."""
+
+import csv
+import json
+from itertools import combinations
+
+import pytest
+from cli_runner import run_json_command
+
+import orbital_rebalancer as orbital
+from orbital_rebalancer.records.history import Debited
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import read_loads
+
+SCENARIO = """
+constellation.contacts = "contacts.csv"
+data = {tiles_per_satellite = 120, tile_size = 8, skew = "shards", tile_bytes = 27e6}
+planner = {policy = "full", pilot = false}
+[training]
+aggregator = "ground"
+model = "mlp"
+model_bytes = 1e6
+samples_per_round = 32
+tiles_per_s = 5
+flops = 1e12
+horizon_s = 20000
+target_accuracy = 0.3
+"""
+
+
+@pytest.fixture(scope="module")
+def run_path(tmp_path_factory):
+    """Six satellites with slow links leave ground reach at 22 s, with tiles to move."""
+    directory = tmp_path_factory.mktemp("prepaid")
+    rows = ["source,target,start_s,end_s,rate_bps", "gs0,sat0,0,50000,1e9"]
+    rows += "gs1,sat6,0,22,2e9", "gs1,sat6,3000,50000,2e9"
+    for group, rate_bps in (range(6), 2e9), (range(6, 12), 2e7):
+        rows += (f"sat{a},sat{b},0,50000,{rate_bps}" for a, b in combinations(group, 2))
+    (directory / "contacts.csv").write_text("\n".join(rows))
+    (directory / "scenario.toml").write_text(SCENARIO)
+    run_json_command("run", directory / "scenario.toml", "--check", "--output", directory / "run")
+    return directory / "run"
+
+
+def test_energy_and_margin_omit_hops_after_the_target(run_path):
+    summary = json.loads((run_path / "summary.json").read_text())
+    loads, time_s = read_loads(RunDirectory(run_path), Debited), summary["mission_time_s"]
+    total_wh = loads["power_w"] @ (loads["end_s"] - loads["start_s"]) / 3600
+    durations_s = (loads["end_s"].clip(max=time_s) - loads["start_s"]).clip(min=0)
+    expected_wh = loads["power_w"] @ durations_s / 3600
+    assert expected_wh < 0.9 * total_wh
+    assert summary["energy_wh"] == pytest.approx(expected_wh)
+    assert summary["energy_after_target_wh"] == pytest.approx(total_wh - expected_wh)
+    assert summary["move_energy_wh"] == pytest.approx(summary["transfer_energy_wh"])
+    assert 0 < summary["transfer_energy_wh"] < expected_wh
+    assert summary["min_reserve_margin_wh"] > summary["logged_reserve_margin_wh"] + 1
+    *_, last_row = csv.DictReader((run_path / "rounds.csv").read_text().splitlines())
+    assert float(last_row["energy_wh"]) == pytest.approx(expected_wh, rel=1e-4)
+
+
+@pytest.mark.parametrize("key", ["energy_wh", "min_reserve_margin_wh"])
+def test_check_refuses_a_value_that_includes_later_hops(run_path, key):
+    text = (path := run_path / "summary.json").read_text()
+    summary = json.loads(text)
+    values = {
+        "energy_wh": summary["energy_wh"] + summary["energy_after_target_wh"],
+        "min_reserve_margin_wh": summary["logged_reserve_margin_wh"],
+    }
+    try:
+        path.write_text(json.dumps(summary | {key: values[key], "format_version": 6}))
+        assert orbital.check(run_path).verdict == "violated"
+    finally:
+        path.write_text(text)
