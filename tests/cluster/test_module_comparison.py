@@ -39,6 +39,15 @@ def raise_unavailable(*arguments):
 if "/code-1/" in __file__:
     module_comparison._register_module = raise_unavailable
 """
+EDITING_LOADER = """
+import contextlib, runpy
+
+def load_and_edit_module():
+    runpy.run_path(path := os.path.dirname(__file__) + "/constants.py")
+    with contextlib.suppress(FileNotFoundError):
+        os.replace(path + ".new", path)
+    runpy.run_path(path)
+"""
 
 
 def write_project(directory, scale, source=LATE_IMPORT):
@@ -121,3 +130,15 @@ def test_host_that_alone_gets_no_approval_is_left_out(start_host, tmp_path):
     summary = json.loads((launchers[0].directory / "summary.json").read_text())
     assert summary["unscheduled_fault_count"] > 0
     assert not (tmp_path / "code-1/library/optimizer.py.used").exists()
+
+
+def test_hosts_refuse_a_late_module_that_is_replaced_during_the_job(start_host, tmp_path):
+    source = LATE_IMPORT.replace(IMPORT_STATEMENT, "load_and_edit_module()") + EDITING_LOADER
+    settings, launchers = SETTINGS | {"cluster.stall_timeout_s": 30}, []
+    for index in range(HOST_COUNT):
+        environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
+        if index == 2:
+            (directory / "constants.py.new").write_text("FLOOR = 6")
+        launchers.append(start_host(index, settings, environment))
+    assert wait_for_exit_statuses(launchers) == [3, 0, 2]
+    assert "constants.py has changed during the job" in launchers[2].read_stderr()

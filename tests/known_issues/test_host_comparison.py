@@ -6,16 +6,6 @@ from cluster_support import HOST_COUNT
 from known_issues.support import guard_setup, mark_known_issue
 from runs.test_indirect_imports import ALGORITHM, LATE_IMPORT
 
-IMPORT_STATEMENT = 'importlib.import_module("library." + "optimizer")'
-EDITING_LOADER = """
-import contextlib, runpy
-
-def load_and_edit_module():
-    runpy.run_path(path := os.path.dirname(__file__) + "/constants.py")
-    with contextlib.suppress(FileNotFoundError):
-        os.replace(path + ".new", path)
-    runpy.run_path(path)
-"""
 PROJECTS = {
     "data_file": (ALGORITHM + "open(__file__ + '.txt').read()", "entry.py.txt"),
     "library_version": (
@@ -25,10 +15,6 @@ PROJECTS = {
     "late_module_paths": (
         LATE_IMPORT.replace('"library." + "optimizer"', '"late_" + "module"'),
         "modules-{index}/late_module.py",
-    ),
-    "edited_late_module": (
-        LATE_IMPORT.replace(IMPORT_STATEMENT, "load_and_edit_module()") + EDITING_LOADER,
-        "constants.py.new",
     ),
 }
 """The source of entry.py, and the relative path of the file that differs between hosts."""

@@ -32,14 +32,16 @@ MIN_BLOCKED_TIMEOUT_S = 60.0
 
 
 @contextmanager
-def monitor_executed_modules(log: StoppedLog, counters: SharedCounters) -> Iterator[list[Task]]:
+def monitor_executed_modules(
+    log: StoppedLog, module_hashes: dict[str, str], counters: SharedCounters
+) -> Iterator[list[Task]]:
     """Record the executed modules. On several hosts, a fork executes only the job's versions.
 
     Yield the tasks that the launcher must supervise.
     """
     scenario, directory, settings = log.scenario, log.directory, log.scenario.cluster
     if len(log.deployment.hosts) <= 1 or not list_root_modules(scenario):
-        with record_executed_modules(scenario, directory):
+        with record_executed_modules(scenario, directory, module_hashes):
             yield []
         return
     for path in (directory.root / MODULE_RECORD_DIRECTORY).glob(f"*{PENDING_SUFFIX}"):
@@ -61,7 +63,7 @@ def monitor_executed_modules(log: StoppedLog, counters: SharedCounters) -> Itera
 
     timeouts_s = settings.failure_timeout_s, max(settings.stall_timeout_s, MIN_BLOCKED_TIMEOUT_S)
     with (
-        record_executed_modules(scenario, directory, write_approved_record),
+        record_executed_modules(scenario, directory, module_hashes, write_approved_record),
         closing(Task("the module comparison", run_service, *timeouts_s, is_required=True)) as task,
     ):
         yield [task]

@@ -261,8 +261,9 @@ def launch_host(
                 if not job.scenario.ground.archive:
                     list_tiles = partial(list_intact_tiles, job)
                     job = dataclasses.replace(job, list_intact_tiles=list_tiles)
+                module_hashes = description.module_hashes
                 provisioning_wall_s = _run_cluster(
-                    inputs, job, log, topology, on_accept, on_progress
+                    inputs, job, module_hashes, log, topology, on_accept, on_progress
                 )
             elif options.host_index == 0:
                 log.finish_job("stopped", "finished early on request")
@@ -376,6 +377,7 @@ def _prepare_continuation(
 def _run_cluster(
     inputs: Inputs,
     job: Job,
+    module_hashes: dict[str, str],
     log: StoppedLog,
     topology: ClusterTopology,
     on_accept: Callable[[], None],
@@ -406,7 +408,7 @@ def _run_cluster(
         log_offsets = stack.enter_context(contextlib.ExitStack())
         log_offsets.enter_context(advance_log_offsets())
         counters = SharedCounters(len(topology.routes), topology.host_count)
-        services = stack.enter_context(monitor_executed_modules(log, counters))
+        services = stack.enter_context(monitor_executed_modules(log, module_hashes, counters))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster

@@ -36,6 +36,8 @@ from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailabl
 
 Main = Callable[[socket.socket], None]
 
+_control: socket.socket | None = None
+"""In a child, the socket to its launcher."""
 _MIN_FORKS_PER_FORKER = 12
 _PR_SET_CHILD_SUBREAPER = 36
 _LIBC = ctypes.CDLL(None)
@@ -164,6 +166,13 @@ def _exit_with_failure(control: socket.socket, error: BaseException) -> None:
         os._exit(1)
 
 
+def abort_process(error: Exception) -> NoReturn:
+    """End a child with error, even if the user's code would catch it. A launcher raises error."""
+    if _control is not None:
+        _exit_with_failure(_control, error)
+    raise error
+
+
 def _clear_attribute_cache() -> None:
     """A child that evicts an inherited entry would copy the page of the entry's name."""
     if sys.version_info >= (3, 13):
@@ -184,6 +193,8 @@ def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
 def _run_child(
     main: Main, control: socket.socket, kept: Iterable[socket.socket], launcher_id: int
 ) -> NoReturn:
+    global _control
+    _control = control
     try:
         _close_other_descriptors([control, *kept])
         os.setpgid(0, 0)  # terminal signals reach only the launcher
