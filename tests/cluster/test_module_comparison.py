@@ -2,13 +2,14 @@
 
 import json
 import shutil
+import signal
 import time
 
 import psutil
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT
 from etcd_support import SECRET
-from runs.test_indirect_imports import LATE_IMPORT
+from runs.test_indirect_imports import ALGORITHM, LATE_IMPORT
 
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
@@ -47,6 +48,17 @@ def load_and_edit_module():
     with contextlib.suppress(FileNotFoundError):
         os.replace(path + ".new", path)
     runpy.run_path(path)
+"""
+DELAYED_COMPARISON = """
+import os
+from orbital_rebalancer.runs import module_comparison
+
+def register_after_release(*arguments, register_module=module_comparison._register_module):
+    is_released = os.path.exists(os.path.dirname(__file__) + "/../released")
+    return is_released and register_module(*arguments)
+
+if "/code-2/" in __file__:
+    module_comparison._register_module = register_after_release
 """
 
 
@@ -142,3 +154,45 @@ def test_hosts_refuse_a_late_module_that_is_replaced_during_the_job(start_host, 
         launchers.append(start_host(index, settings, environment))
     assert wait_for_exit_statuses(launchers) == [3, 0, 2]
     assert "constants.py has changed during the job" in launchers[2].read_stderr()
+
+
+def write_settings_modules(directory, names, source):
+    environment = write_project(directory, 1, source)
+    for scale, name in enumerate(names):
+        (directory / f"settings_{name}.py").write_text(f"SCALE = {scale}")
+    return environment
+
+
+def test_handshake_refuses_swapped_module_contents(start_host, tmp_path):
+    source = ALGORITHM + "for name in 'ab': __import__('settings_' + name)"
+    launchers = []
+    for index, names in enumerate(["ab", "ba"]):
+        environment = write_settings_modules(tmp_path / f"code-{index}", names, source)
+        launchers.append(start_host(index, SETTINGS | {"cluster.stall_timeout_s": 60}, environment))
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
+
+
+def test_host_that_is_refused_after_the_handshake_accepts_corrected_modules(start_host, tmp_path):
+    def start_host_with_modules(index, names):
+        source = ALGORITHM + "for name in 'ab': __import__(f'package_{name}.settings')"
+        source += DELAYED_COMPARISON
+        environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
+        for scale, name in enumerate(names):
+            (directory / f"package_{name}").mkdir(exist_ok=True)
+            (directory / f"package_{name}/settings.py").write_text(f"SCALE = {scale}")
+        return start_host(index, settings, environment, is_gated=True)
+
+    settings = SETTINGS | {"training.horizon_s": 400}
+    launchers = [start_host_with_modules(*item) for item in enumerate(["ab", "ab", "ba"])]
+    launchers[2].wait_for_middle_epoch()
+    (tmp_path / "released").touch()
+    launchers[2].wait(exit_status=2)
+    assert "settings.py differs from the version" in launchers[2].read_stderr()
+    launchers[2] = replacement = start_host_with_modules(2, "ab")
+    wait_until(
+        lambda: "Waiting for 3 hosts" in replacement.read_stderr() or replacement.process.poll()
+    )
+    for launcher in launchers:
+        launcher.release()
+    replacement.wait()

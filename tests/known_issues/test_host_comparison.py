@@ -39,17 +39,3 @@ def test_hosts_refuse_a_different_file(start_host, tmp_path, kind):
         exit_statuses = wait_for_exit_statuses(launchers)
         assert 2 in exit_statuses or exit_statuses == [3, 0, 0], exit_statuses
     assert 2 in exit_statuses
-
-
-@mark_known_issue("the handshake hashes no names, so etcd compares them only after execution")
-def test_handshake_refuses_swapped_module_contents(start_host, tmp_path):
-    source = ALGORITHM + "for name in 'ab': __import__('settings_' + name)"
-    settings, launchers = SETTINGS | {"cluster.stall_timeout_s": 8}, []
-    with guard_setup():
-        for index, names in enumerate(["ab", "ba"]):
-            environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
-            for scale, name in enumerate(names):
-                (directory / f"settings_{name}.py").write_text(f"SCALE = {scale}")
-            launchers.append(start_host(index, settings, environment))
-        assert set(wait_for_exit_statuses(launchers)) <= {2, 3}
-    assert "have different settings, inputs or user modules" in launchers[1].read_stderr()

@@ -21,6 +21,7 @@ from orbital_rebalancer.runs.table_comments import remove_comments
 from orbital_rebalancer.runs.user_code import (
     find_loaded_modules,
     find_user_code,
+    list_import_names,
     list_root_modules,
     parse_module,
 )
@@ -122,6 +123,19 @@ def add_loaded_modules(description: JobDescription) -> JobDescription:
     paths = find_loaded_modules(description.module_hashes)
     hashes = {name: hash_module(path) for name, path in paths.items()}
     return msgspec.structs.replace(description, loaded_module_hashes=hashes)
+
+
+def list_sibling_hashes(description: JobDescription) -> list[list[str]]:
+    """Return, per package with several loaded_module_hashes, these in the order of file names.
+
+    This reveals swapped contents without hashing a name, which may derive from a host's paths.
+    """
+    packages: dict[str, dict[str, None]] = {}
+    for name, path in find_loaded_modules(description.module_hashes).items():
+        code_hash = description.loaded_module_hashes.get(name)
+        if code_hash and name in list_import_names(path):
+            packages.setdefault(name.rpartition(".")[0], {})[code_hash] = None
+    return sorted(list(hashes) for hashes in packages.values() if len(hashes) > 1)
 
 
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:

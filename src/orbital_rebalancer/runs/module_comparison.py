@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.runs.fingerprint import hash_value
 from orbital_rebalancer.runs.module_records import (
     MODULE_RECORD_DIRECTORY,
+    REFUSED_SUFFIX,
     ModuleRecord,
     read_module_record,
     record_executed_modules,
@@ -44,13 +45,15 @@ def monitor_executed_modules(
         with record_executed_modules(scenario, directory, module_hashes):
             yield []
         return
-    for path in (directory.root / MODULE_RECORD_DIRECTORY).glob(f"*{PENDING_SUFFIX}"):
+    record_directory = directory.root / MODULE_RECORD_DIRECTORY
+    earlier_stems = {path.stem for path in record_directory.glob("*.json")}
+    for path in record_directory.glob(f"*{PENDING_SUFFIX}"):
         path.unlink()
     exempt_ids = {os.getpid()}  # The task and its supervisor would deadlock on an approval.
 
     def run_service() -> None:
         exempt_ids.add(os.getpid())
-        _approve_records_forever(log)
+        _approve_records_forever(log, earlier_stems)
 
     def write_approved_record(record_path: Path, record: ModuleRecord) -> None:
         if os.getpid() in exempt_ids:
@@ -62,23 +65,47 @@ def monitor_executed_modules(
             time.sleep(APPROVAL_POLL_INTERVAL_S)
 
     timeouts_s = settings.failure_timeout_s, max(settings.stall_timeout_s, MIN_BLOCKED_TIMEOUT_S)
-    with (
-        record_executed_modules(scenario, directory, module_hashes, write_approved_record),
-        closing(Task("the module comparison", run_service, *timeouts_s, is_required=True)) as task,
-    ):
-        yield [task]
+    try:
+        with (
+            record_executed_modules(scenario, directory, module_hashes, write_approved_record),
+            closing(
+                Task("the module comparison", run_service, *timeouts_s, is_required=True)
+            ) as task,
+        ):
+            yield [task]
+    except InputError:
+        if not counters.leader_endpoint[0]:  # No attempt has begun, as after a refused handshake.
+            _refuse_records(record_directory, earlier_stems)
+        raise
 
 
-def _approve_records_forever(log: StoppedLog) -> None:
-    """Before the first term, a record is approved at once, and registered when the term exists."""
+def _refuse_records(record_directory: Path, accepted_stems: set[str]) -> None:
+    for path in record_directory.glob("*.json"):
+        if path.stem not in accepted_stems:
+            with suppress(OSError):  # The caller reports the refusal.
+                path.rename(path.with_suffix(REFUSED_SUFFIX))
+
+
+def _approve_records_forever(log: StoppedLog, earlier_stems: set[str]) -> None:
+    """Before the first term, a record is approved at once, and registered when the term exists.
+
+    earlier_stems are the records of earlier launches, which outlast a refusal.
+    """
     record_directory, registered_stems = log.directory.root / MODULE_RECORD_DIRECTORY, set[str]()
     etcd_log = cast("EtcdLog", log.deployment.open_log(log.scenario, log.directory.commit_log))
     while True:
         with suppress(LogUnavailableError, OSError):  # Other processes report these failures.
-            for path in record_directory.glob("[!.]*"):
+            has_term = True
+            # If hosts registered in different orders, each could win for another module.
+            for path in sorted(record_directory.glob("[!.]*")):
                 if path.stem in registered_stems or path.suffix not in (".json", PENDING_SUFFIX):
                     continue
-                if _register_module(etcd_log, read_module_record(path)):
+                try:
+                    has_term = has_term and _register_module(etcd_log, read_module_record(path))
+                except InputError:
+                    _refuse_records(record_directory, earlier_stems | registered_stems)
+                    raise
+                if has_term:
                     registered_stems.add(path.stem)
                 if path.suffix == PENDING_SUFFIX:
                     path.rename(path.with_suffix(".json"))

@@ -29,6 +29,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 MODULE_RECORD_DIRECTORY = "modules"
 GENERATED_SUFFIX = ".generated"
+REFUSED_SUFFIX = ".refused"
+"""Of a record that the other hosts have not accepted, so that its module may be corrected."""
 
 
 class ModuleRecord(msgspec.Struct, frozen=True):
@@ -165,6 +167,12 @@ def read_module_record(record_path: Path) -> ModuleRecord:
         return msgspec.convert(read_json(record_path), ModuleRecord)
     except msgspec.ValidationError as error:
         raise InputError(f"{record_path}: {error}") from error
+
+
+def list_refused_hashes(directory: RunDirectory) -> set[str]:
+    """Return the code_hash of each record with REFUSED_SUFFIX."""
+    paths = (directory.root / MODULE_RECORD_DIRECTORY).glob(f"*{REFUSED_SUFFIX}")
+    return {read_module_record(path).code_hash for path in paths}
 
 
 def list_changed_modules(scenario: Scenario, directory: RunDirectory) -> Iterator[Path]:

@@ -35,6 +35,7 @@ from orbital_rebalancer.runs.fingerprint import (
     add_weight_signatures,
     hash_product_code,
     hash_value,
+    list_sibling_hashes,
 )
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
@@ -176,7 +177,8 @@ def launch_host(
     table = b"" if contacts.is_computed else contacts.rows.tobytes()
     # A module's name may derive from its path, which differs between hosts.
     code_hashes = {*description.loaded_module_hashes.values(), *hash_executed_modules(job.scenario)}
-    job_hash = hash_value([job.job_id, stopping_values, table, sorted(code_hashes)])
+    sibling_hashes = list_sibling_hashes(description)
+    job_hash = hash_value([job.job_id, stopping_values, table, sorted(code_hashes), sibling_hashes])
     fingerprint = Fingerprint(code_hash, job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):

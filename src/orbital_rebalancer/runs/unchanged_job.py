@@ -17,7 +17,7 @@ from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.runs.fingerprint import JobDescription, has_input_hash
 from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.module_records import list_changed_modules
+from orbital_rebalancer.runs.module_records import list_changed_modules, list_refused_hashes
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
 from orbital_rebalancer.runs.user_code import find_loaded_modules, find_user_code
@@ -85,9 +85,10 @@ def _list_changes(
             change = "changed" if name in stored.module_hashes else "been added"
             yield f"the code in {path} has {change}"
     changed_paths = set(list_changed_modules(job.scenario, directory))
+    refused_hashes = list_refused_hashes(directory)
     for name, path in find_loaded_modules(current.module_hashes).items():
         hashes = {description.loaded_module_hashes.get(name) for description in (stored, current)}
-        if len(hashes - {None}) > 1:
+        if len(hashes - {None}) > 1 and stored.loaded_module_hashes[name] not in refused_hashes:
             changed_paths.add(path)
     for path in sorted(changed_paths):
         yield f"the code in {path} has changed"

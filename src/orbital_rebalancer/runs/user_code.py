@@ -111,6 +111,12 @@ def find_loaded_modules(known_names: Collection[str]) -> dict[str, Path]:
     return paths
 
 
+def list_import_names(path: Path) -> list[str]:
+    """Return the name of the module at path for each possible sys.path entry, shortest first."""
+    parts = (path.parent if path.stem == "__init__" else path.with_suffix("")).parts[1:]
+    return [".".join(parts[index:]) for index in reversed(range(len(parts)))]
+
+
 def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:
     """Unlike importlib.util.find_spec, this imports no parent package and ignores sys.modules."""
     package, *parts = name.split(".")
