@@ -17,6 +17,11 @@ Comparing after the import was rejected, since rounds would commit meanwhile. So
 
 **Cost.** With user code on several hosts, one more process per host, and about 40 ms per host for each such module. `tests/cluster/test_module_comparison.py` has the tests.
 
-**Left.** The versions of imported libraries are not compared. Nor is a late module whose absolute and relative paths both differ between hosts.
+**Libraries and names.** The handshake also covers the versions of the libraries that the user's code imports unconditionally. Comparing all of them was rejected:
+a plotting or progress library may be installed on one host only. A late module is also registered under its name, if the launch's import path leads to it.
+Code that changes `sys.path` can import two files under one name. One transaction registers all keys, since a refused host would otherwise pin its wrong version under its own path.
+
+**Left.** A library that is imported conditionally, in a function or by another library is not compared. Nor is a late module that the launch's import path does not lead to,
+if its absolute and relative paths both differ between hosts.
 One that the launcher itself imports late, or that is imported before the first term, is compared only after it has executed.
 By reading, a round can commit before that comparison. `tests/known_issues/test_host_comparison.py` has the expected failures.

@@ -2,10 +2,10 @@
 
 import json
 import shutil
-import signal
 import time
 
 import psutil
+import pytest
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT
 from etcd_support import SECRET
@@ -22,6 +22,7 @@ sys.modules[spec.name] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules[spec.name])
 """
 IMPORT_STATEMENT = 'importlib.import_module("library." + "optimizer")'
+LATE_IMPORT_BY_NAME = LATE_IMPORT.replace('"library." + "optimizer"', '"late_" + "module"')
 GATED_LOADER = f"""
 def load_module():
     if "/code-1/" not in __file__:  # The other hosts are a majority that can leave this one out.
@@ -191,8 +192,61 @@ def test_host_that_is_refused_after_the_handshake_accepts_corrected_modules(star
     assert "settings.py differs from the version" in launchers[2].read_stderr()
     launchers[2] = replacement = start_host_with_modules(2, "ab")
     wait_until(
-        lambda: "Waiting for 3 hosts" in replacement.read_stderr() or replacement.process.poll()
+        lambda: any(replacement.directory.glob("modules/*.json")) or replacement.process.poll()
     )
     for launcher in launchers:
         launcher.release()
     replacement.wait()
+
+
+def start_hosts_with_file(start_host, tmp_path, source, relative_path, versions, settings=None):
+    """Give each host one of versions of a file in its PYTHONPATH. site-packages gets metadata."""
+    settings, launchers = SETTINGS | {"cluster.failure_timeout_s": 30} | (settings or {}), []
+    for index, version in enumerate(versions):
+        environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
+        (path := directory / relative_path.format(index=index)).parent.mkdir(exist_ok=True)
+        if version is not None:
+            path.write_text(f"VERSION = {version!r}")
+            if path.parent.name == "site-packages":
+                (metadata := path.with_name(f"{path.stem}-{version}.dist-info")).mkdir()
+                (metadata / "METADATA").write_text(f"Name: {path.stem}\nVersion: {version}\n")
+                (metadata / "RECORD").write_text(f"{path.name},,\n")
+        environment["PYTHONPATH"] += f":{path.parent}"
+        launchers.append(start_host(index, settings, environment))
+    return launchers
+
+
+def test_hosts_refuse_different_library_versions(start_host, tmp_path):
+    project = ALGORITHM + "import dependency", "site-packages/dependency.py"
+    launchers = start_hosts_with_file(start_host, tmp_path, *project, ["0", "1"])
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    assert "or library versions" in launchers[1].read_stderr()
+
+
+def test_hosts_compare_a_late_module_by_its_name(start_host, tmp_path):
+    settings = {"cluster.failure_timeout_s": 1.5, "cluster.stall_timeout_s": 30}
+    project = LATE_IMPORT_BY_NAME, "modules-{index}/late_module.py"
+    launchers = start_hosts_with_file(start_host, tmp_path, *project, ["0", "1", "2"], settings)
+    wait_until(lambda: sum(launcher.process.poll() is not None for launcher in launchers) >= 2)
+    assert sum(launcher.process.poll() == 2 for launcher in launchers) == 2
+    assert sum("late_module.py differs" in launcher.read_stderr() for launcher in launchers) == 2
+
+
+@pytest.mark.parametrize(
+    ("source", "relative_path", "versions"),
+    [
+        (LATE_IMPORT_BY_NAME, "modules-{index}/late_module.py", ["1", "1", "1"]),
+        (ALGORITHM + "import dependency", "site-packages/dependency.py", ["1", "1+cpu", "1"]),
+        (
+            ALGORITHM + "try: import dependency\nexcept ImportError: pass",
+            "site-packages/dependency.py",
+            ["1", None, None],
+        ),
+    ],
+    ids=["module_paths", "local_version_label", "optional_library"],
+)
+def test_hosts_accept_an_equivalent_installation(
+    start_host, tmp_path, source, relative_path, versions
+):
+    launchers = start_hosts_with_file(start_host, tmp_path, source, relative_path, versions)
+    assert wait_for_exit_statuses(launchers) == [3, 0, 0]

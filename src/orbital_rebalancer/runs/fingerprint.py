@@ -149,6 +149,22 @@ def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, st
     }
 
 
+def describe_required_libraries(scenario: Scenario) -> list[str]:
+    """Return "NAME VERSION" for each library that the user's code imports unconditionally.
+
+    Only these are installed on every host. A version omits its local label, such as +cpu.
+    """
+    names = find_user_code(scenario, includes_nested_imports=False).library_names
+    distributions = importlib.metadata.packages_distributions() if names else {}
+    return sorted(
+        {
+            f"{name} {importlib.metadata.version(distribution).partition('+')[0]}"
+            for name in names
+            for distribution in distributions.get(name, ())
+        }
+    )
+
+
 def hash_module(path: Path) -> str:
     """Hash the code without its comments and layout, unless it is nested too deeply for that."""
     with suppress(RecursionError):

@@ -114,15 +114,14 @@ def _approve_records_forever(log: StoppedLog, earlier_stems: set[str]) -> None:
 
 def _register_module(etcd_log: "EtcdLog", record: ModuleRecord) -> bool:
     """Return False if etcd_log has no term. Raise InputError if it has another code_hash."""
-    if not etcd_log.get_leadership().term:  # Unlike a transaction, this costs etcd no disk write.
-        return False
-    for path in (record.relative_path, record.absolute_path):
-        name, code_hash = f"modules/{hash_value(ascii(path))}", record.code_hash.encode()
-        if (expected := etcd_log.write_metadata_if_absent(name, code_hash)) is None:
-            return False
-        if expected != code_hash:
-            raise InputError(
-                f"the code in {record.absolute_path} differs from the version that another host "
-                "has executed in this job. Copy that version here, and start this launcher again."
-            )
-    return True
+    paths = record.relative_path, record.absolute_path
+    digests = [hash_value(ascii(path)) for path in paths]
+    if record.import_name:
+        digests.append(hash_value([ascii(record.import_name)]))  # cannot equal a path's digest
+    names, code_hash = {f"modules/{digest}" for digest in digests}, record.code_hash.encode()
+    if (expected := etcd_log.write_metadata_if_absent(names, code_hash)) not in (None, code_hash):
+        raise InputError(
+            f"the code in {record.absolute_path} differs from the version that another host "
+            "has executed in this job. Copy that version here, and start this launcher again."
+        )
+    return expected is not None

@@ -18,6 +18,7 @@ from orbital_rebalancer.runs.fingerprint import (
 )
 from orbital_rebalancer.runs.outputs import read_json, write_json
 from orbital_rebalancer.runs.user_code import (
+    find_import_name,
     find_user_code,
     is_library_file,
     list_installed_package_prefixes,
@@ -25,6 +26,7 @@ from orbital_rebalancer.runs.user_code import (
 )
 from orbital_rebalancer.runtime.children import abort_process
 from orbital_rebalancer.scenario.executed_files import list_executed_files, observe_executed_files
+from orbital_rebalancer.scenario.imports import list_search_directories
 from orbital_rebalancer.scenario.schema import Scenario
 
 MODULE_RECORD_DIRECTORY = "modules"
@@ -42,6 +44,8 @@ class ModuleRecord(msgspec.Struct, frozen=True):
     code_hash: str
     file_hash: str = ""
     """Of the bytes, so that a process need not parse an unchanged file."""
+    import_name: str = ""
+    """Empty for a generated module, and unless the launch's import path leads to this file."""
 
 
 def _find_base_directory(scenario: Scenario) -> Path | None:
@@ -85,6 +89,7 @@ class _ModuleRecorder:
         self._output_directory = directory.root / MODULE_RECORD_DIRECTORY
         self._base_directory, self._write_record = base_directory, write_record
         self._is_indirect_module = _build_module_filter(scenario)
+        self._search_directories = list_search_directories(scenario.import_directories)
         self._launch_hashes: dict[Path, tuple[str, str]] = {}
         """The code_hash and file_hash of each module that an import statement names."""
         for name, path in find_user_code(scenario).module_paths.items():
@@ -106,7 +111,10 @@ class _ModuleRecorder:
         with suppress(OSError):  # Code can name an absent file. A full disk must fail no import.
             if not (record_path := self._get_record_path(path := Path(name))).exists():
                 file_hash, code_hash = hash_file(path), hash_module(path)
-                record = ModuleRecord(name, self._get_relative_path(path), code_hash, file_hash)
+                relative_path, import_name = self._get_relative_path(path), ""
+                if not self._get_record_path(path, GENERATED_SUFFIX).exists():
+                    import_name = find_import_name(path, self._search_directories)
+                record = ModuleRecord(name, relative_path, code_hash, file_hash, import_name)
                 self._output_directory.mkdir(exist_ok=True)
                 self._write_record(record_path, record)
                 sync_path(self._output_directory)

@@ -33,6 +33,7 @@ from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
     add_loaded_modules,
     add_weight_signatures,
+    describe_required_libraries,
     hash_product_code,
     hash_value,
     list_sibling_hashes,
@@ -179,7 +180,8 @@ def launch_host(
     code_hashes = {*description.loaded_module_hashes.values(), *hash_executed_modules(job.scenario)}
     sibling_hashes = list_sibling_hashes(description)
     job_hash = hash_value([job.job_id, stopping_values, table, sorted(code_hashes), sibling_hashes])
-    fingerprint = Fingerprint(code_hash, job_hash)
+    libraries = describe_required_libraries(job.scenario) if len(options.hosts) > 1 else []
+    fingerprint = Fingerprint(hash_value([code_hash, libraries]), job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
             require_unchanged_job(directory, identity, job)
@@ -389,9 +391,10 @@ def _run_cluster(
     directory, provisioning_wall_s = log.directory, 0.0
     start_stage, start_description = contextlib.ExitStack(), "Starting the satellites and planning"
     if topology.host_count > 1:
+        versions = ", ".join([hash_product_code(), *describe_required_libraries(job.scenario)])
         start_description = (
             f"Waiting for {topology.host_count} hosts with the same code, scenario and inputs "
-            f"(here: code {hash_product_code()}, job {job.job_id})"
+            f"(here: code {versions}, job {job.job_id})"
         )
 
     def report_progress(progress: Progress) -> None:

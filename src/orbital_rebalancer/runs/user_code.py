@@ -72,8 +72,11 @@ def _read_installed_files(directory: str) -> set[str]:
     }
 
 
-def find_user_code(scenario: Scenario) -> UserCode:
-    """Follow the import statements, also those inside functions. Absent modules are skipped."""
+def find_user_code(scenario: Scenario, includes_nested_imports: bool = True) -> UserCode:
+    """Follow the import statements. Absent modules are skipped.
+
+    includes_nested_imports adds those inside functions and blocks, which may never execute.
+    """
     pending, visited, code = list_root_modules(scenario), set(), UserCode({}, set())
     own_packages = {name.partition(".")[0] for name in pending}
     directories = list_search_directories(scenario.import_directories)
@@ -92,7 +95,7 @@ def find_user_code(scenario: Scenario) -> UserCode:
         else:
             code.module_paths[name] = path
             parent = name if spec.submodule_search_locations else name.rpartition(".")[0]
-            pending += _list_imports(path, parent)
+            pending += _list_imports(path, parent, includes_nested_imports)
     return code
 
 
@@ -115,6 +118,16 @@ def list_import_names(path: Path) -> list[str]:
     """Return the name of the module at path for each possible sys.path entry, shortest first."""
     parts = (path.parent if path.stem == "__init__" else path.with_suffix("")).parts[1:]
     return [".".join(parts[index:]) for index in reversed(range(len(parts)))]
+
+
+def find_import_name(path: Path, directories: list[str]) -> str:
+    """Return the name in sys.modules for which a search of directories finds path, or ""."""
+    for name in list_import_names(path):
+        is_loaded = inspect.getattr_static(sys.modules.get(name), "__file__", None) == str(path)
+        spec = _find_module(name, directories) if is_loaded else None
+        if spec and spec.origin and os.path.abspath(spec.origin) == os.path.abspath(path):
+            return name
+    return ""
 
 
 def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:
@@ -140,8 +153,9 @@ def parse_module(path: Path) -> ast.Module | None:
     return None
 
 
-def _list_imports(path: Path, package: str) -> Iterator[str]:
-    for node in ast.walk(parse_module(path) or ast.Pass()):
+def _list_imports(path: Path, package: str, includes_nested_imports: bool) -> Iterator[str]:
+    list_nodes = ast.walk if includes_nested_imports else ast.iter_child_nodes
+    for node in list_nodes(parse_module(path) or ast.Pass()):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):

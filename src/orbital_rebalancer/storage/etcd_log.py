@@ -12,7 +12,7 @@ Keys under the prefix:
     metadata/approval                the stopping limits that host 0 has validated, and the length
     metadata/limits                  the stopping limits of the newest term
     metadata/gauges/HOST             the battery gauges of a host whose satellites are stopped
-    metadata/modules/DIGEST          the code hash of a user's module, by the digest of its path
+    metadata/modules/DIGEST          the code hash of a user's module, for each path and name
 
 Keys that outlive the log:
 
@@ -321,13 +321,25 @@ class EtcdLog:
         else:
             self._client.call("Put", rpc.PutRequest(key=key, value=value))
 
-    def write_metadata_if_absent(self, name: str, value: bytes) -> bytes | None:
-        """Return the first value that was stored for name. A log without a term stores none."""
-        key = self._root + b"metadata/" + name.encode()
+    def write_metadata_if_absent(self, names: set[str], value: bytes) -> bytes | None:
+        """Store value for all of names, or for none. Return it, or another value that one has.
+
+        A log without a term stores nothing, and gives None.
+        """
         has_term = rpc.Compare(key=self._term_key, target="VERSION", result="GREATER", version=0)
-        conditions, operations = [has_term, _compare_absent(key)], [_build_put(key, value)]
-        response = self._client.call("Txn", rpc.TxnRequest(compare=conditions, success=operations))
-        return value if response.succeeded else self.read_metadata(name)
+        while self.get_leadership().term:  # Unlike a transaction, this costs etcd no disk write.
+            values = {name: self.read_metadata(name) for name in names}
+            if other_values := set(values.values()) - {None, value}:
+                return other_values.pop()
+            prefix = self._root + b"metadata/"
+            keys = [prefix + name.encode() for name in names if values[name] is None]
+            request = rpc.TxnRequest(
+                compare=[has_term, *map(_compare_absent, keys)],
+                success=[_build_put(key, value) for key in keys],
+            )
+            if not keys or self._client.call("Txn", request).succeeded:
+                return value
+        return None
 
     def read_metadata(self, name: str) -> bytes | None:
         """Return the value of the last write_metadata for name, if any."""
