@@ -16,10 +16,20 @@ Those 13 train up to two more rounds, and the other 15 have the same rounds and 
 
 **Cost.** One more route search for each Grant under a budget.
 
-**Still open.** An independent review showed two cases on the real system in which the leader still waits until the horizon, with a reason that does not name the budget.
+**Two further cases.** An independent review showed two cases on the real system in which the leader still waited until the horizon, with a reason that did not name the budget.
 In one, the uplink falls from 1 Mbit/s to 2 kbit/s, so the next notice costs over twice as much. In the other, a link drop of 9 s loses the last affordable notice,
-and the job misses its target with 0.76 of 1 Wh spent. `_send_notice` cannot debit another notice, while heartbeats keep the lease open. No fix was attempted.
-Both are expected failures in `tests/known_issues/test_unaffordable_notices.py`.
+and the job misses its target with 0.76 of 1 Wh spent. `_send_notice` cannot debit another notice, while heartbeats keep the lease open.
+
+- The ground predicted the next notice from the present route. It now also routes one at the arrival of the next heartbeat, and states the highest limit
+  if that one is unaffordable or has no route. So a job whose table has only downlinks after some time also spends its budget.
+- The ground keeps a notice that has reached no satellite, and posts it again if it cannot debit a new one. The first debit covers it, as it covers a detour.
+  The job with the link drop now reaches its target. A refund was rejected: a new notice lists more versions, and so can cost more than the refund.
+
+That costs one more route search for each notice under a budget. A leader that is lost after such a notice keeps the whole rest of the budget, even if the uplink
+becomes fast again. `LeaseState` has two new optional fields.
+
+**Still open.** The leader still waits if the last notice is lost behind a relay, may have arrived or has several parcels, or if a fault delays it until the uplink is too slow.
+The reason at the horizon then names the budget.
 
 **Limit, from reading the code.** A notice is also charged for framing that it may not use, which the forecast omits.
 

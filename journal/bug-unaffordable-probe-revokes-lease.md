@@ -10,7 +10,10 @@ so one lost heartbeat revoked a healthy leader without a probe.
 
 **Fix.** A failed debit returns `None`. The lease then stays, and the ground tries again after one heartbeat interval. The job reaches its target after 8 rounds and 1.12 Wh.
 
-**Cost.** If the leader is really lost at that point, the job ends as `horizon`, and its reason no longer names the budget. That is the case `lost_leader` in
-`tests/known_issues/test_unaffordable_notices.py`.
+**Cost.** If the leader is really lost at that point, the job ends as `horizon`. That is the expected failure in
+`tests/known_issues/test_unaffordable_notices.py`. A timeout was rejected: without a probe, the ground cannot tell a lost leader from a long station outage.
 
-**Test.** `test_unaffordable_probe_does_not_revoke_the_lease` in `tests/protocol/orbit/test_notice_budget.py`.
+**Regression.** The reason of such a job no longer named the budget, as simulator seeds 4400465, 4400923 and 4800673 showed. `LeaseManager.build_horizon_stop` now adds
+that the budget covers no further notice, with the spent and the reserved energy.
+
+**Tests.** `test_unaffordable_probe_does_not_revoke_the_lease` and `test_reason_at_the_horizon_names_a_budget_that_covers_no_probe` in `tests/protocol/orbit/test_notice_budget.py`.

@@ -142,7 +142,7 @@ class Leader:
         yield JoinBackground()
         yield from service.run_events()
         if service.manager.is_leased:
-            return self._stopping.find_deadline_stop(math.inf)
+            return service.manager.build_horizon_stop()
         log.committed = replace(log.committed, epoch=log.journal.epoch)
         stop = service.manager.find_stop()
         if stop is None or self._stopping.has_result or self._stopping.awaits_only_tiles:

@@ -3,7 +3,7 @@
 from itertools import combinations
 
 import pytest
-from orbit_support import build_mesh_job, list_records
+from orbit_support import build_mesh_job, list_records, run_job
 from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 import orbital_rebalancer as orbital
@@ -64,3 +64,40 @@ def test_unaffordable_probe_does_not_revoke_the_lease(tmp_path):
         tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1.2, target_accuracy=0.33
     )
     assert summary["reached_target"]
+
+
+@pytest.mark.parametrize(
+    "station_rows",
+    [
+        pytest.param(["gs0,sat0,0,130,1e6,1e9,0", "gs1,sat0,130,50000,2e3,1e9,0"], id="slower"),
+        pytest.param(["gs0,sat0,0,30,1e6,1e9,0", "sat0,gs1,30,50000,1e9,0,0"], id="ended"),
+    ],
+)
+def test_leader_gets_its_highest_limit_before_the_uplink_slows_or_ends(tmp_path, station_rows):
+    summary = run_scenario(tmp_path, station_rows, None, budget_wh=1, target_accuracy=0.9)
+    assert summary["outcome"] == "infeasible"
+    assert "training.energy_budget_wh" in summary["reason"]
+    assert 0.85 < summary["energy_wh"] <= 1
+
+
+def test_grant_on_the_last_uplink_states_the_highest_limit(tmp_path):
+    rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)]
+    rows += ["gs0,sat0,0,20,1e9,0", "sat0,gs0,25,9000,1e9,0"]
+    settings = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
+    settings |= {"training.energy_budget_wh": 1, "training.horizon_s": 600}
+    cluster = run_job(build_mesh_job(tmp_path, **settings, **{"energy.compute_w": 5}))
+    assert list_records(cluster, Finish)[-1].status == "infeasible"
+    assert 0.85 < sum_debited_wh(cluster.events) <= 1
+
+
+def test_last_affordable_notice_is_sent_again_after_a_link_drop(tmp_path):
+    fault_row = "70,link_drop,gs0;sat0,9"
+    summary = run_scenario(tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1, target_accuracy=0.4)
+    assert summary["reached_target"]
+    assert summary["energy_wh"] + summary["energy_after_target_wh"] <= 1
+
+
+def test_reason_at_the_horizon_names_a_budget_that_covers_no_probe(tmp_path):
+    fault_row = "85,crash,sat0,9000"
+    summary = run_scenario(tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1, target_accuracy=0.9)
+    assert "training.energy_budget_wh = 1 covers no further notice to sat0" in summary["reason"]

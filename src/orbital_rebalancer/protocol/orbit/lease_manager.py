@@ -79,6 +79,10 @@ class LeaseState(msgspec.Struct):
     """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
     former_leaders: dict[int, tuple[int, float]] = {}
     """By ended lease in accounts, its last known leader and the time of the next TotalRequest."""
+    is_notice_unaffordable: bool = False
+    """Whether the debit of the last notice or probe to leader has failed."""
+    unsent_notice: tuple[Notice, float] | None = None
+    """A notice to leader that has reached no satellite, and the energy that is debited for it."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -133,6 +137,18 @@ class LeaseManager:
                 budget_wh, self._log.committed.build_snapshot(), stop[1]
             )
         return stop
+
+    def build_horizon_stop(self) -> Stop | None:
+        """Return the stop of a job whose lease is open at the horizon."""
+        stop, committed = self._log.stopping.find_deadline_stop(math.inf), self._log.committed
+        budget_wh, state = self._training.energy_budget_wh, self._state
+        if not (stop and stop[0] == "horizon" and budget_wh and state.is_notice_unaffordable):
+            return stop
+        return stop[0], (
+            f"{stop[1]}; training.energy_budget_wh = {budget_wh:g} covers no further notice to "
+            f"{self._config.genesis.node_names[state.leader]}: {committed.spent_wh:.4g} Wh are "
+            f"spent, and {committed.reserved_wh:.4g} Wh are reserved for leases"
+        )
 
     def _get_due_s(self) -> float:
         """Return when to send a probe, or to end the lease."""
@@ -191,8 +207,10 @@ class LeaseManager:
             may_have_arrived = courier.has_budget and call.is_sent and call.may_have_arrived
             if (call.is_accepted or may_have_arrived) and parcel.key in state.probes:
                 state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
+            data = courier.data[parcel.key]
             yield from courier.acknowledge_parcel(parcel, call)
-            self._cancel_dropped_grant(parcel, call)
+            if not (call.is_accepted or call.may_have_arrived or courier.find_parcel(parcel.key)):
+                self._handle_unsent_parcel(parcel, data)
             yield from self._save_state()
         elif isinstance(call, Arrival):
             keepers = courier.list_common_keepers(call.parcel)
@@ -203,11 +221,19 @@ class LeaseManager:
             yield from self._handle_wake()
         return self.build_status()
 
-    def _cancel_dropped_grant(self, parcel: Parcel, call: Acknowledge) -> None:
-        """A Grant of which one parcel has reached no satellite starts no fork."""
-        is_unsent = not (call.is_accepted or call.may_have_arrived)
-        if parcel.kind == "Grant" and is_unsent and not self._courier.find_parcel(parcel.key):
+    def _handle_unsent_parcel(self, parcel: Parcel, data: bytes) -> None:
+        """parcel was dropped before it reached a satellite, so it has spent no energy.
+
+        A Grant then starts no fork. A notice is kept if the budget may not cover another.
+        """
+        if parcel.kind == "Grant":
             self._ledger.cancel_lease(parcel.lease)
+        elif (
+            (parcel.count, parcel.destination) == (1, self._state.leader)
+            and not self._ledger.can_afford_next_notice(parcel.energy_wh)
+            and isinstance(notice := join_fragments([data]), Notice)
+        ):
+            self._state.unsent_notice = notice, parcel.energy_wh
 
     def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
         state, bundle = self._state, join_fragments(fragments)
@@ -358,7 +384,9 @@ class LeaseManager:
                 return (yield from self._end_lease())
             yield from self._send_probe()
         for leader in state.unanswered:
-            yield from self._send_notice(leader, needs_reply=False)
+            arrival_s = yield from self._send_notice(leader, needs_reply=False)
+            if arrival_s is None and leader == state.leader:
+                yield from self._resend_notice()
         state.unanswered = []
         yield from self._request_totals()
         return (yield from self._save_state())
@@ -447,17 +475,45 @@ class LeaseManager:
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
         if not routing.routes:
             return math.inf
-        if not self._ledger.debit_bundle(routing.energy_wh):
-            return None
         ledger, lease, notice_wh = self._ledger, notice.lease, routing.energy_wh
+        is_debited = ledger.debit_bundle(notice_wh)
+        if leader == self._state.leader:
+            self._state.is_notice_unaffordable = not is_debited
+        if not is_debited:
+            return None
         ledger.update_limit(lease, notice_wh)
-        if lease not in notice.unsettled_leases and not ledger.can_afford_next_notice(notice_wh):
-            ledger.raise_limit(lease, math.inf, notice_wh)
+        if self._courier.has_budget and lease not in notice.unsettled_leases:
+            heartbeat_s = max(self._state.due_s - HEARTBEAT_SLACK_S, routing.arrival_s)
+            if (yield from self._is_last_notice(notice, notice_wh, heartbeat_s)):
+                ledger.raise_limit(lease, math.inf, notice_wh)
         withheld_wh = ledger.compute_withheld_wh(lease, notice_wh)
         notice = replace(notice, limit_wh=ledger.get_limit_wh(lease), withheld_wh=withheld_wh)
         self._state.probe_s = notice.time_s if needs_reply else self._state.probe_s
         self._courier.post_bundle(leader, notice, routing)
         return routing.arrival_s
+
+    def _is_last_notice(
+        self, notice: Notice, notice_wh: float, heartbeat_s: float
+    ) -> Effects[bool]:
+        """Whether the answer to a heartbeat that arrives at heartbeat_s lacks a route or energy."""
+        if not self._ledger.can_afford_next_notice(notice_wh):
+            return True
+        if heartbeat_s == math.inf:
+            return False
+        request = self._courier.build_request(self._state.leader, notice, self._log.committed)
+        routing = yield from self._courier.route_request(replace(request, ready_s=heartbeat_s))
+        return not (routing.routes and self._ledger.can_afford_next_notice(routing.energy_wh))
+
+    def _resend_notice(self) -> Effects[None]:
+        """Post unsent_notice unchanged, if its debit covers the route. A new one may be longer."""
+        state, courier = self._state, self._courier
+        if state.unsent_notice is None or state.is_stopping or state.is_returned:
+            return
+        notice, debited_wh = state.unsent_notice
+        routing = yield from courier.route_bundle(state.leader, notice, self._log.committed)
+        if routing.routes and routing.energy_wh <= debited_wh:
+            state.unsent_notice = None
+            courier.post_bundle(state.leader, notice, routing)
 
     def _compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
         """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
@@ -544,7 +600,11 @@ class LeaseManager:
             return
         if courier.has_budget:
             notice_routing = yield from courier.route_bundle(state.leader, grant.notice, committed)
-            if not ledger.can_afford_next_notice(notice_routing.energy_wh):
+            heartbeat_s = yield from courier.predict_arrival_s(
+                state.leader, self._ground, routing.arrival_s
+            )
+            notice_wh = notice_routing.energy_wh
+            if (yield from self._is_last_notice(grant.notice, notice_wh, heartbeat_s)):
                 ledger.raise_limit(lease, math.inf)
         notice = replace(
             grant.notice,
