@@ -1,8 +1,8 @@
 """Open bugs in detecting that the user's code has changed or is not deterministic."""
 
-import random
 import subprocess
 import sys
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -16,16 +16,16 @@ from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.recipes import build_recipe
 
 
-@mark_known_issue("the probe passes miss a rare branch")
-def test_rare_draw_from_the_operating_system_is_refused(monkeypatch):
+@mark_known_issue("a repeated pass reads the same value from a coarse clock")
+def test_rare_use_of_a_coarse_clock_is_refused(monkeypatch):
     nn = pytest.importorskip("torch").nn
-    generator, is_branch_taken, draws = random.SystemRandom(), False, []
+    is_branch_taken, draws = False, []
 
     class RareNoise(nn.Module):
         def forward(self, features):
             if not is_branch_taken:
                 return features
-            draws.append(generator.random())
+            draws.append(time.gmtime().tm_year / 2000)
             return features * draws[-1]
 
     def train_model():

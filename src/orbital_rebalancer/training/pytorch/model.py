@@ -4,6 +4,7 @@ import inspect
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.training.deep_recipes import is_very_deep
 from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
@@ -25,6 +27,7 @@ from orbital_rebalancer.training.model import (
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError
 from orbital_rebalancer.training.pytorch.classifier import find_class_tensors
+from orbital_rebalancer.training.pytorch.determinism import DeterminismMonitor
 from orbital_rebalancer.training.pytorch.loaded_weights import (
     AdvancingGenerators,
     find_loaded_weights,
@@ -80,7 +83,7 @@ class TorchModel:
         did before format version 4. They keep their initial values, and every matrix decays.
         """
         _limit_threads()
-        self.spec, self._factory = spec, factory
+        self.spec, self._factory, model_name = spec, factory, name
         self._means = torch.tensor(spec.pixel_mean, dtype=torch.float32)[:, None, None]
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
@@ -151,6 +154,10 @@ class TorchModel:
             self._parameter_views.append((parameter, view))
         self._buffers = {name: torch.from_numpy(values[name]) for name in self._buffer_names}
         self._bind_tensors()
+        self._monitor = None
+        if is_import_path(model_name) and not (is_legacy or is_resuming()):
+            buffers = [values[name] for name in self._buffer_names]
+            self._monitor = DeterminismMonitor(model_name, self._module, self._generators, buffers)
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         if self._shared_mutable_names:  # Prediction loads every tensor, and so may share them.
@@ -204,8 +211,18 @@ class TorchModel:
                 seed_global_generators(0)
                 seed_generators(self._generators, 0)
                 part = slice(start, start + EVALUATION_CHUNK_SIZE)
-                logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
+                compute = partial(self._evaluate_chunk, tiles[part])
+                logits[part] = self._run_pass(compute, compute)
         return logits
+
+    def _evaluate_chunk(self, tiles: ByteArray) -> Float32Array:
+        logits: Float32Array = self._module(self._convert_tiles(tiles)).float().numpy()
+        return logits
+
+    def _run_pass(
+        self, compute: Callable[[], Float32Array], recompute: Callable[[], Float32Array]
+    ) -> Float32Array:
+        return self._monitor.run_pass(compute, recompute) if self._monitor else compute()
 
     @contextmanager
     def _enter_evaluation(self) -> Iterator[None]:
@@ -227,9 +244,23 @@ class TorchModel:
         class_weights: Float32Array | None = None,
         observe: LayerObserver | None = None,
     ) -> Float32Array:
-        self._gradient.fill(0)
         self._statistics.prepare_step(self._step_index, len(tiles))
         self._step_index += 1
+        compute = partial(self._backpropagate_loss, tiles, labels, logit_offsets, class_weights)
+        # The hooks can change the rounding, so a repeated pass has them too, but reports nothing.
+        return self._run_pass(
+            partial(compute, observe), partial(compute, (lambda *_: None) if observe else None)
+        )
+
+    def _backpropagate_loss(
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None,
+        observe: LayerObserver | None,
+    ) -> Float32Array:
+        self._gradient.fill(0)
         layers, get_buffer = self._observed_layers, self._module.get_buffer
         constants = {name: get_buffer(name).clone() for name in self._constant_buffer_names}
         hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)

@@ -26,7 +26,7 @@ _IGNORED_PACKAGES = {"numpy", "orbital_rebalancer", "torch", *sys.stdlib_module_
 
 def find_own_generators(module: torch.nn.Module, images: torch.Tensor) -> list[Generator]:
     """Return the generators that module refers to, unless it derives a constant from their seed."""
-    generators = list(_walk_generators(module))
+    generators = list(walk_generators(module))
     if not generators or not _uses_seed_as_constant(module, images, generators):
         return generators
     return [each for each in generators if not _uses_seed_as_constant(module, images, [each])]
@@ -74,20 +74,25 @@ def seed_generators(generators: Sequence[Generator], seed: int) -> None:
             generator.set_state(dict(type(generator._bit_generator)(value).state))
 
 
-@contextmanager
-def preserve_generators(generators: Sequence[Generator]) -> Iterator[None]:
-    """Restore the states of generators on exit."""
-    with ExitStack() as stack:
-        for generator in generators:
-            if isinstance(generator, torch.Generator):
-                stack.callback(generator.set_state, generator.get_state())
-            elif isinstance(generator, random.Random):
-                stack.callback(generator.setstate, generator.getstate())
-            elif isinstance(generator, np.random.BitGenerator):
-                stack.callback(setattr, generator, "state", generator.state)
-            else:
-                stack.callback(generator.set_state, generator.get_state(legacy=False))
-        yield
+def preserve_generators(generators: Sequence[Generator]) -> ExitStack:
+    """Return a context that restores the present states of generators on exit or close()."""
+    stack = ExitStack()
+    for generator in generators:
+        if isinstance(generator, torch.Generator):
+            stack.callback(generator.set_state, generator.get_state())
+        elif isinstance(generator, random.Random):
+            stack.callback(generator.setstate, generator.getstate())
+        elif isinstance(generator, np.random.BitGenerator):
+            stack.callback(setattr, generator, "state", generator.state)
+        else:
+            stack.callback(generator.set_state, generator.get_state(legacy=False))
+    return stack
+
+
+def list_default_generators() -> list[Generator]:
+    """Return the global generators of PyTorch, Python and NumPy."""
+    methods: tuple[Any, ...] = (random.random, np.random.random)
+    return [torch.default_generator, *(method.__self__ for method in methods)]
 
 
 @contextmanager
@@ -101,11 +106,9 @@ def seed_new_generators() -> Iterator[None]:
         namespace["randbits"] = original
 
 
-def _walk_generators(module: torch.nn.Module) -> Iterator[Generator]:
+def walk_generators(module: torch.nn.Module) -> Iterator[Generator]:
     """Search attributes, containers, closures and the global names that the user's code reads."""
-    methods: tuple[Any, ...] = (random.random, np.random.random)
-    default_generators = [torch.default_generator, *(method.__self__ for method in methods)]
-    visited: dict[int, object] = {id(value): value for value in default_generators}
+    visited: dict[int, object] = {id(value): value for value in list_default_generators()}
     pending: list[Any] = [module]
     while pending:
         if id(value := pending.pop()) in visited:
@@ -117,21 +120,23 @@ def _walk_generators(module: torch.nn.Module) -> Iterator[Generator]:
             yield value
         elif value_type is FunctionType:
             pending += _list_function_referents(value)
-        elif not (issubclass(value_type, type) and _is_ignored(getattr(value, "__module__", ""))):
+        elif not (
+            issubclass(value_type, type) and is_ignored_module(getattr(value, "__module__", ""))
+        ):
             pending += gc.get_referents(value)
 
 
-def _is_ignored(module_name: object) -> bool:
+def is_ignored_module(module_name: object) -> bool:
     return str(module_name).partition(".")[0] in _IGNORED_PACKAGES
 
 
 def _list_function_referents(function: FunctionType) -> list[object]:
     referents: list[object] = [function.__closure__, function.__defaults__, function.__kwdefaults__]
     names, namespaces = dict.fromkeys(_list_names(function.__code__)), [function.__globals__]
-    if not _is_ignored(function.__globals__.get("__name__")):
+    if not is_ignored_module(function.__globals__.get("__name__")):
         namespaces += map(vars, _list_local_imports(function))
     for namespace in namespaces:
-        if _is_ignored(namespace.get("__name__")):
+        if is_ignored_module(namespace.get("__name__")):
             continue
         for value in (namespace[name] for name in names if name in namespace):
             if not issubclass(type(value), ModuleType):
