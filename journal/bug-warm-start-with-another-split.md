@@ -17,8 +17,10 @@ under the file's tiles, for the run's `data.split_seed` and for 0, and a match s
 
 A run that 0.3.0 started is not checked, so it resumes. A lost model file is rewritten without records if its logged hash has none.
 
-A factory that loads one of this package's files with `safetensors.torch` gets the same check. An audit hook cannot see that native read, so
-`mapped_files.py` wraps the PyTorch function that maps the file while the trainer is built.
+A factory that loads one of this package's files with `safetensors` gets the same check. An audit hook cannot see that native read, so
+`loaded_files.py` wraps the library's readers while the trainer is built. The first version wrapped the PyTorch function that maps the file, and
+missed `safetensors.numpy`, `load(bytes)`, and a second run in a process whose import had read the file. The metadata is now remembered for the factory
+and its loaded weights. Opening a file only for its metadata does not count.
 
 ## Rejected options
 - Adopting the file's seed overrides an explicit key, and gives every cell of a grid over `data.split_seed` the same split.
@@ -32,7 +34,7 @@ was [refused at first](bug-extended-source-refuses-warm-start.md). An empty repl
 cannot tell that 0.3.0 started its job, and so refuses such a warm start.
 
 ## Still open
-- Another program's file, and weights that a factory loads otherwise. No fix is possible: the product receives only tensors, and equal
+- Another program's file, a copy in another format, and weights that were read before the trainer is built, as by a script. No fix is possible: the product receives only tensors, and equal
   tensors can come from any split or source. Refusing them all would refuse every pretrained model.
 - A file of 0.3.0 whose `data.split_seed` is neither below 128 nor the run's, or whose source has changed. Its statistics can confirm a seed, and
   `find_split_seeds` tries those 128 at the cost of one more decoding, but there are 2^32. Statistics that are merely close prove nothing: those of a disjoint

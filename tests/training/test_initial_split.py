@@ -222,3 +222,56 @@ def test_split_of_a_file_that_a_factory_loads_is_checked(load_test_inputs, tmp_p
         load_test_inputs(settings).trainer.initialize(0)
     with select_readers(is_legacy=False, has_started=True):
         load_test_inputs(settings).trainer.initialize(0)
+
+
+FACTORY_SOURCE = """
+from pathlib import Path
+import safetensors.numpy, safetensors.torch, torch
+from safetensors import safe_open
+
+PATH = Path(__file__).with_name("model.safetensors")
+
+def load_tensors():
+    if not PATH.exists():
+        return {{}}
+    with safe_open(filename=PATH, framework="numpy") as file:
+        return {expression}
+
+IMPORTED_TENSORS = load_tensors() if {loads_on_import} else None
+
+def build_model():
+    module = torch.nn.Sequential(torch.nn.Flatten(), torch.nn.Linear(768, 2))
+    if tensors := IMPORTED_TENSORS or load_tensors():
+        module.load_state_dict({{name: torch.as_tensor(tensors[name]) for name in tensors}})
+    return module
+"""
+
+
+@pytest.mark.parametrize(
+    ("expression", "loads_on_import", "is_refused"),
+    [
+        ("safetensors.numpy.load_file(PATH)", False, True),
+        ("safetensors.numpy.load(PATH.read_bytes())", False, True),
+        ("safetensors.torch.load(PATH.read_bytes())", False, True),
+        ("{name: file.get_tensor(name) for name in file.keys()}", False, True),
+        ("{name: file.get_slice(name)[:] for name in file.keys()}", False, True),
+        ("safetensors.torch.load_file(PATH)", True, True),
+        ("file.metadata() and {}", False, False),
+    ],
+)
+def test_split_is_checked_for_every_safetensors_reader(
+    load_test_inputs, tmp_path, monkeypatch, expression, loads_on_import, is_refused
+):
+    source = FACTORY_SOURCE.format(expression=expression, loads_on_import=loads_on_import)
+    (tmp_path / f"{tmp_path.name}.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    settings = {"training.model": f"{tmp_path.name}:build_model", "data.split_seed": 1}
+    export_model(load_test_inputs(settings), tmp_path / "model.safetensors")
+    del sys.modules[tmp_path.name]
+    assert load_test_inputs(settings).trainer.model.layout.is_pretrained == is_refused
+    inputs = load_test_inputs(settings | {"data.split_seed": 0})
+    if is_refused:
+        with pytest.raises(InputError, match=r"training\.model loads.*data\.split_seed = 1"):
+            inputs.trainer.initialize(0)
+    else:
+        assert not inputs.trainer.model.layout.is_pretrained

@@ -1,7 +1,7 @@
 """Everything that a scenario refers to, loaded and checked before any process starts."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -26,9 +26,9 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
+    build_with_split_check,
     list_initial_split_notices,
     load_run_dataset,
-    require_disjoint_factory_splits,
     require_disjoint_splits,
 )
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
@@ -62,8 +62,9 @@ class Inputs:
     @cached_property
     def trainer(self) -> Trainer:
         """Raises InputError if the model fails validate_training."""
-        with require_disjoint_factory_splits(self.scenario, self.dataset):
-            return build_validated_trainer(self.scenario, self.dataset, self.has_legacy_layout)
+        scenario, dataset = self.scenario, self.dataset
+        build_trainer = partial(build_validated_trainer, scenario, dataset, self.has_legacy_layout)
+        return build_with_split_check(scenario, dataset, build_trainer)
 
     @cached_property
     def pilot(self) -> Pilot | None:

@@ -66,7 +66,11 @@ def save_model(path: Path, tensors: Tensors, model_name: str, spec: TileSpec) ->
 def read_metadata(path: Path) -> ModelMetadata | None:
     """Return None for a safetensors file that another program wrote."""
     with safe_open(path, framework="numpy") as file:
-        entries = file.metadata() or {}
+        return decode_metadata(file.metadata() or {})
+
+
+def decode_metadata(entries: dict[str, str]) -> ModelMetadata | None:
+    """Return None for the metadata entries of another program's file."""
     if METADATA_KEY not in entries:
         return None
     metadata = msgspec.json.decode(entries[METADATA_KEY], type=ModelMetadata)

@@ -1,10 +1,11 @@
 """Keeps the training images of training.initial_model out of the held-out splits."""
 
 import dataclasses
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,10 +20,16 @@ from orbital_rebalancer.datasets.splits import SAMPLED_ID_COUNT, SplitRecord
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.export import ModelMetadata, read_metadata
+from orbital_rebalancer.training.export import ModelMetadata, decode_metadata, read_metadata
+from orbital_rebalancer.training.trainer import Trainer
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.training.pytorch.model import TorchModel
 
 SEARCHED_SEEDS = range(128)
 """The values of data.split_seed that are tried for a file without split records."""
+_FACTORY_METADATA: dict[Hashable, dict[ModelMetadata, str]] = {}
+"""The files of each factory and loaded weights. An import or a cache reads them once a process."""
 
 
 def adopt_initial_split(scenario: Scenario) -> Scenario:
@@ -67,20 +74,30 @@ def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
     _require_disjoint_records(scenario, dataset, metadata, "training.initial_model")
 
 
-@contextmanager
-def require_disjoint_factory_splits(scenario: Scenario, dataset: Dataset) -> Iterator[None]:
-    """Apply require_disjoint_splits to this package's model files that the block loads."""
-    if is_resuming() or not is_import_path(scenario.training.model) or not find_spec("torch"):
-        yield
-        return
-    from orbital_rebalancer.training.pytorch.mapped_files import record_mapped_files
+def build_with_split_check(
+    scenario: Scenario, dataset: Dataset, build_trainer: Callable[[], Trainer]
+) -> Trainer:
+    """Return build_trainer(). Apply require_disjoint_splits to the model files that it loads."""
+    if not is_import_path(scenario.training.model) or not find_spec("torch"):
+        return build_trainer()
+    from orbital_rebalancer.training.pytorch.loaded_files import record_loaded_files
 
-    with record_mapped_files() as paths:
-        yield
-    for path in sorted(paths):
-        if metadata := _read_optional_metadata(path):
-            subject = f"the file {path}, which training.model loads,"
-            _require_disjoint_records(scenario, dataset, metadata, subject)
+    with record_loaded_files() as files:
+        trainer = build_trainer()
+    initial_path, loaded_metadata = get_input_paths(scenario).get("training.initial_model"), {}
+    for path, entries in files:
+        is_initial_model = initial_path is not None and path == Path(initial_path).resolve()
+        with suppress(ValueError):
+            if not is_initial_model and (metadata := decode_metadata(entries)):
+                source = f"the file {path}" if path else "a safetensors file"
+                loaded_metadata[metadata] = f"{source}, which training.model loads,"
+    if trainer.model.layout.loaded_names:
+        signatures = cast("TorchModel", trainer.model).weight_signatures
+        key = scenario.training.model, tuple(signatures.items())
+        loaded_metadata = _FACTORY_METADATA[key] = loaded_metadata or _FACTORY_METADATA.get(key, {})
+    for metadata, subject in () if is_resuming() else loaded_metadata.items():
+        _require_disjoint_records(scenario, dataset, metadata, subject)
+    return trainer
 
 
 def _require_disjoint_records(
