@@ -75,6 +75,11 @@ class Parcel(msgspec.Struct, frozen=True):
     def key(self) -> str:
         return f"{self.bundle}.{self.index}"
 
+    def precedes_bundle(self, bundle: str) -> bool:
+        """Whether the origin of bundle posted this parcel at an earlier time."""
+        origin, time_ms, _ = map(int, bundle.split("-"))
+        return self.origin == origin and int(self.bundle.split("-")[1]) < time_ms
+
 
 class Poll(msgspec.Struct, frozen=True, tag=True):
     """Asks only for the node's Status."""

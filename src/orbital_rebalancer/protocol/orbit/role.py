@@ -150,6 +150,7 @@ class OrbitRole:
         elif parcel is not None:
             self._keep_checkpoint(parcel, call)
             fragments = yield from courier.acknowledge_parcel(parcel, call)
+            self._drop_obsolete_checkpoints(call)
         if fragments:
             yield from self._open_bundle(join_fragments(fragments))
         self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
@@ -197,6 +198,24 @@ class OrbitRole:
         state.fragment_counts = {
             name: count for name, count in state.fragment_counts.items() if name in kept
         }
+
+    def _drop_obsolete_checkpoints(self, call: Acknowledge) -> None:
+        """Drop the queued checkpoints that call.committed_checkpoint has overtaken.
+
+        A parcel whose transmission may have begun stays, because its hop is debited at its end.
+        """
+        if not call.committed_checkpoint:
+            return
+        waiting = (
+            item for item in self._state.mailbox.outbox if item.ready_s >= call.segments[-1][1]
+        )
+        self._courier.discard_parcels(
+            [
+                item
+                for item in waiting
+                if item.is_checkpoint and item.precedes_bundle(call.committed_checkpoint)
+            ]
+        )
 
     def _list_checkpoint_parts(self, bundle: str) -> list[str]:
         """Return the name of the part for each fragment of the checkpoint bundle."""
