@@ -15,4 +15,4 @@ stopped a run just after such a commit, `resume` adds only the part of the secon
 
 **Tests.** `test_ground_commits_nothing_during_overlapping_outages` in `tests/protocol/test_coordinator_faults.py`, and
 `tests/cluster/test_outages_after_lease.py`. In a sweep of two to four random outages around a lease's end, with restarts and extensions,
-the ground acted inside an outage in 8 of 36 cases before the fix, and in none of 120 after it.
+the ground acted inside an outage in 8 of 36 cases before the fix, and in none of 270 after it.

@@ -35,6 +35,15 @@ class Charge(NamedTuple):
     transfer_energy_wh: float
 
 
+def subtract_shortfalls(
+    levels_wh: FloatArray, shortfalls_wh: dict[int, float], floors_wh: FloatArray
+) -> FloatArray:
+    """Return levels_wh less each satellite's shortfall, which lowers no level below floors_wh."""
+    corrected_wh = levels_wh.copy()
+    corrected_wh[list(shortfalls_wh)] -= np.array(list(shortfalls_wh.values()))
+    return np.maximum(corrected_wh, np.minimum(floors_wh, levels_wh))
+
+
 class EpochOutcome:
     """The reports and failures of an epoch's plan and its amendments."""
 
@@ -158,6 +167,21 @@ class EpochOutcome:
             sum(map(sum_energy_wh, transfer_loads)),
         )
 
+    def _compute_final_charge(self, end_s: float) -> Charge:
+        """Like compute_charge, but the ground adopts the level of each satellite that refused.
+
+        Its later plans would otherwise be refused too. A leader in orbit corrects all levels.
+        """
+        charge, reports = self.compute_charge(end_s), self.total.reports
+        shortfalls_wh = {key: item.shortfall_wh for key, item in reports.items() if item.refusals}
+        if self.plans[0].schedule.leader is not None or not shortfalls_wh:
+            return charge
+        floors_wh = self._energy.get_floors(end_s)
+        levels_wh = subtract_shortfalls(charge.levels_wh, shortfalls_wh, floors_wh)
+        return charge._replace(
+            levels_wh=levels_wh, min_levels_wh=np.minimum(charge.min_levels_wh, levels_wh)
+        )
+
     def list_contributions(self) -> RecordArray:
         """Return the CONTRIBUTION rows of the updates in total."""
         rows = [
@@ -211,7 +235,7 @@ class EpochOutcome:
             handoff_epochs=handoff_epochs,
             rewinds=rewinds,
             lost=np.array(lost, OWNED_RANGE),
-            **self.compute_charge(time_s)._asdict(),
+            **self._compute_final_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
             missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),

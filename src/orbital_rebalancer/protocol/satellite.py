@@ -468,7 +468,7 @@ class SatelliteMachine:
             tile_relay=tile_relay,
             model_relay=model_relay,
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
-            shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
+            shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS),
             reclaimable=reclaimable,
             retained=retained,
             unverified=select_ranges(part.owned, UNVERIFIED),

@@ -3,7 +3,6 @@
 import math
 from dataclasses import replace as replace_fields
 
-import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
@@ -16,7 +15,7 @@ from orbital_rebalancer.protocol.attempt import (
 )
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import AdvanceTime, Effects, Record
-from orbital_rebalancer.protocol.epoch import EpochOutcome
+from orbital_rebalancer.protocol.epoch import EpochOutcome, subtract_shortfalls
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import build_plan, predict_commit
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
@@ -275,10 +274,9 @@ class OrbitLeader:
     def _correct_levels(self) -> CommittedState:
         """Return the state without the shortfalls. Their lag of one epoch allows planning ahead."""
         state, shortfalls_wh = self._replica.state, self._tenure.shortfalls_wh
-        levels_wh = state.levels_wh.copy()
-        levels_wh[list(shortfalls_wh)] -= np.array(list(shortfalls_wh.values()))
-        floors_wh = np.minimum(self._config.energy.get_floors(state.time_s), state.levels_wh)
-        return replace_fields(state, levels_wh=np.maximum(levels_wh, floors_wh))
+        floors_wh = self._config.energy.get_floors(state.time_s)
+        levels_wh = subtract_shortfalls(state.levels_wh, shortfalls_wh, floors_wh)
+        return replace_fields(state, levels_wh=levels_wh)
 
     def _complete_commit(self, commit: Commit) -> Commit:
         return replace(
