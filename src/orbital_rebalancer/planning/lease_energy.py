@@ -14,8 +14,10 @@ from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.scheduling.waiting import BACKOFF_SHARE
 from orbital_rebalancer.planning.snapshots import count_grant_bits
 from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
@@ -93,7 +95,10 @@ def predict_lease_energy(
     bits = 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
     checkpoints_wh = _predict_checkpoints(world, times_s, leaders, bits, routed_end_s)
     target_count = final.round_count + rest.round_count
-    surplus_wh = round_wh * max(len(times_s) - target_count, 0)
+    skipped_count = _count_skipped_rounds(
+        planner, final, schedules, times_s[math.ceil(target_count) :]
+    )
+    surplus_wh = round_wh * max(len(times_s) - target_count - skipped_count, 0)
     spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
     notices_wh = _predict_notices(world, times_s, leaders, notice_wh, scenario.training.horizon_s)
     spent_wh += notice_wh + float(notices_wh.sum())
@@ -151,6 +156,29 @@ def _predict_notices(
             if (routing := route_bundle(world, request)).routes:
                 notices_wh[index], free_s = routing.energy_wh, routing.free_s
     return notices_wh
+
+
+def _count_skipped_rounds(
+    planner: Planner, final: PlannerInput, schedules: Sequence[Schedule], times_s: FloatArray
+) -> int:
+    """Return how many of the surplus rounds at times_s the leader skips, awaiting an evaluation.
+
+    See Planner._should_skip_round.
+    """
+    fleet_counts = final.held_counts.sum(0, keepdims=True)
+    if planner.scenario.training.min_participation != "auto" or not fleet_counts.all():
+        return 0
+    predictor = planner.strategy.get_option(decode_state(final).decision.action).predictor
+    sample_counts = next(epoch.sample_counts for epoch in reversed(schedules) if epoch.recipe)
+    round_count = predict_held_rounds(predictor, fleet_counts, sample_counts.sum(1).max(), "quota")
+    period_s, skipped_count, last_round_s = float(planner.world.energy.period_s.max()), 0, 0.0
+    for index, time_s in enumerate(times_s.tolist()):
+        is_due = time_s - last_round_s > min(period_s, BACKOFF_SHARE * time_s)
+        if is_due or index < TUNING.max_round_ratio * round_count:
+            last_round_s = time_s
+        else:
+            skipped_count += 1
+    return skipped_count
 
 
 def _count_gap_rounds(
