@@ -23,6 +23,12 @@ its budget. The rule now limits only a group that has fewer classes. That gives 
 
 **Still open.** As with slow links, the other group needs twice the satellites, and always the fastest downlink. A stranded leader keeps its lease, since `review_isolation` acts only if there is a suspect.
 
-**Tests.** The last three in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.
+**Tests.** The last four in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.
 
-**Left of the regression.** In one run of the next independent test, a satellite with nine of ten classes and 98% of the tiles still lost the lease, and the job missed its target. It has no test.
+**Left of the regression.** In one run of the next independent test, a satellite with nine of ten classes and 98% of the tiles still lost the lease, and the job missed its target. The other group had all classes, but too few tiles of each.
+
+The smaller group is now exempt if it has over 30 times the other's tiles, at least its summed presence, and enough classes for the target at a recall of 0.9.
+Without the tile ratio, 56 real jobs on a chain of four (two to nine classes, 33% to 99% of the tiles) showed six newly reached targets, but most others took up to 7.5 times as long.
+Every missed target had a ratio above 50, and none was missed at 27 or less. So the ratio is fitted to that one family.
+The cost is that an exempt job with a low target, which the few tiles could have reached, takes up to 4.6 times as long. Its lease goes where it went before the rule.
+`test_satellite_that_lacks_classes_gets_the_lease_only_with_nearly_all_tiles` tests it.

@@ -18,6 +18,7 @@ Of two jobs on EuroSAT, one took 703 s instead of 1,063 s, and the other was unc
 
 **Cost.** The model may reach its target without having learned that class. Satellites of equal speed, as in the README's scenarios, never meet the rule.
 Rounds still wait for a sole holder that is less slow, or whose links are slow.
+The latter has an expected failure, `tests/known_issues/test_sole_holder_with_slow_links.py`. No fix was attempted.
 
 **Changed test.** The schedule validator required every eligible class in every round. It now accepts the absence of one that only much slower satellites hold, if the target is below the share of the others.
 

@@ -107,3 +107,18 @@ def test_satellite_with_all_classes_and_most_tiles_gets_the_lease(tmp_path):
     path = tmp_path / "counts.csv"
     path.write_text("\n".join(["satellite," + ",".join(CLASS_NAMES), *rows]))
     assert select_chain_leader(tmp_path, **{"data.label_counts": str(path)}) == 0
+
+
+@pytest.mark.parametrize(
+    ("class_count", "other_tile_count", "expected_leaders"),
+    [(9, 2, (0,)), (9, 10, (2, 3)), (4, 1, (2, 3))],
+)
+def test_satellite_that_lacks_classes_gets_the_lease_only_with_nearly_all_tiles(
+    tmp_path, class_count, other_tile_count, expected_leaders
+):
+    rows = ["sat0" + ",300" * class_count + ",0" * (10 - class_count)]
+    rows += [f"sat{index}" + f",{other_tile_count}" * 10 for index in (1, 2, 3)]
+    path = tmp_path / "counts.csv"
+    path.write_text("\n".join(["satellite," + ",".join(CLASS_NAMES), *rows]))
+    settings = {"data.label_counts": str(path), "training.target_accuracy": 0.5}
+    assert select_chain_leader(tmp_path, **settings) in expected_leaders

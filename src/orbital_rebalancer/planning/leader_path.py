@@ -42,6 +42,9 @@ STRAGGLER_RATE_RATIO = 4.0
 BOTTLENECK_RATE_RATIO = 16.0
 """A link is slow if, with its light time, it takes this multiple of its component's fastest."""
 
+DOMINANT_TILE_RATIO = 30.0
+"""With this multiple of a larger group's tiles, a group behind a drained relay may lead."""
+
 
 class Isolation(msgspec.Struct, frozen=True):
     """The state of planning.isolation."""
@@ -132,6 +135,8 @@ class PathModel:
     """From then on, a satellite has no route to the ground, so its progress does not count."""
     max_relay_bps: FloatArray | float = np.inf
     """The rate that each drained satellite can afford to relay. Others have infinity."""
+    required_class_count: float = np.inf
+    """A group with this many classes is assumed able to reach the target."""
 
     @cached_property
     def own_stocks(self) -> FloatArray:
@@ -253,6 +258,8 @@ def _compute_bottleneck_rates(
 
     limits_relays applies model.max_relay_bps. The other group then also needs twice the
     arithmetic and more classes, since the smaller one could otherwise finish without the relay.
+    The smaller one is exempt if it has model.required_class_count classes, over
+    DOMINANT_TILE_RATIO times the other's tiles, and at least the other's summed presence.
     """
     (targets, sources), labels = timeline.edges, timeline.labels.ravel()
     slot_count, size = len(timeline.labels), len(labels)
@@ -287,6 +294,12 @@ def _compute_bottleneck_rates(
         speeds = np.bincount(groups, np.tile(model.speeds, slot_count))[groups]
         is_minor &= 2 * speeds <= _compute_maxima(labels, speeds * is_candidate, size)[labels]
         is_minor &= class_counts < max_class_counts
+        presence = _compute_presence(model, held_counts).sum(1)[groups]
+        is_scarcer = presence < _compute_maxima(labels, presence * is_candidate, size)[labels]
+        tile_counts = held_counts.sum(1)[groups]
+        candidate_tile_counts = _compute_maxima(labels, tile_counts * is_candidate, size)[labels]
+        is_dominant = tile_counts > DOMINANT_TILE_RATIO * candidate_tile_counts
+        is_minor &= is_scarcer | ~is_dominant | (class_counts < model.required_class_count)
     return np.where(is_minor, limits_bps, np.inf).reshape(slot_count, -1)
 
 

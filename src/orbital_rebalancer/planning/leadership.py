@@ -28,6 +28,7 @@ from orbital_rebalancer.planning.scheduling.standbys import (
 from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.timeline import Timeline, build_timeline
 from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.progress import MAX_RECALL
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -276,6 +277,8 @@ class LeaderPlanner:
         round_count = 2 * np.interp(cohort_speed, sizes, round_counts)
         class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
         round_bits = demand.cost.broadcast_bits + demand.cost.update_bits
+        training = scenario.training
+        class_share = 1.0 if training.target_class_recall else training.target_accuracy / MAX_RECALL
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
@@ -290,6 +293,7 @@ class LeaderPlanner:
             round_bits=round_bits,
             last_departures_s=self._last_departures_s,
             max_relay_bps=self._compute_max_relay_rates(snapshot, end_s, span_s),
+            required_class_count=class_share * snapshot.held_counts.shape[1],
         )
 
     def _compute_max_relay_rates(
