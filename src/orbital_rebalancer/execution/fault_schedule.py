@@ -35,6 +35,8 @@ class Boundary(NamedTuple):
     leader_fault: Fault | None
     outage_s: float
     """The coordinator outage of the epoch so far."""
+    unused_snapshots: Sequence[tuple[str, int]] = ()
+    """The snapshots for a role's fault that has fired. Those that it restored no longer exist."""
 
 
 class FaultCheckpoint(msgspec.Struct, frozen=True):
@@ -49,7 +51,8 @@ class FaultCheckpoint(msgspec.Struct, frozen=True):
 
 
 def _get_activation_s(fault: Fault) -> float:
-    return fault.time_s - (fault.duration_s if fault.kind in OLD_COPY_FAULT_KINDS else 0.0)
+    has_snapshot = fault.kind in OLD_COPY_FAULT_KINDS and not fault.roles
+    return fault.time_s - (fault.duration_s if has_snapshot else 0.0)
 
 
 def _is_ground_outage(fault: Fault) -> bool:
@@ -75,9 +78,20 @@ class FaultSchedule:
         self._has_begun = False
         self._rows, self._satellites, self._horizon_s = faults, satellites, horizon_s
         self._future_indices = sorted(
-            (index for index, fault in enumerate(faults) if not fault.roles),
+            (
+                index
+                for index, fault in enumerate(faults)
+                if fault.targets or fault.includes_coordinator
+            ),
             key=lambda index: (_get_activation_s(faults[index]), index),
         )[::-1]
+        self._snapshot_times_s = {
+            index: fault.time_s - fault.duration_s
+            for index, fault in enumerate(faults)
+            if fault.roles and fault.kind in OLD_COPY_FAULT_KINDS
+        }
+        """By row, when to copy every directory, since any satellite may have the role at time_s."""
+        self._snapshot_rows = {f"role-{index}": index for index in self._snapshot_times_s}
         self._active: dict[str, Fault] = {}
         self._known_ids: set[str] = set()
         self._begun_ids: set[str] = set()
@@ -108,7 +122,9 @@ class FaultSchedule:
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
         while indices and _get_activation_s(fault := self._rows[indices[-1]]) <= deadline_s:
-            new[f"row-{indices.pop()}"] = fault
+            index = indices.pop()
+            if not fault.roles or self._is_between_plans(index, random_faults, reached_s):
+                new[f"row-{index}"] = fault
         self._known_ids.update(new)
         if not self._has_begun:
             self._has_begun = True
@@ -124,7 +140,7 @@ class FaultSchedule:
                 or (is_led_by_ground and not _has_ended(fault, charged_until_s))
             },
         )
-        snapshots = [
+        snapshots = self._pop_role_snapshots(reached_s, deadline_s) + [
             (key, satellite)
             for key, fault in new.items()
             if fault.kind in OLD_COPY_FAULT_KINDS and key not in self._fired_ids
@@ -140,6 +156,7 @@ class FaultSchedule:
             (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
         )
         boundary = Boundary([], snapshots, [], set(), set(), [], None, 0.0)
+        unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
@@ -162,12 +179,39 @@ class FaultSchedule:
             paused=boundary.paused - boundary.dead,
             leader_fault=leader_fault,
             outage_s=sum(self._outages_s.get(epoch, {}).values(), 0.0),
+            unused_snapshots=[
+                snapshot
+                for key in sorted(unfired_ids & self._fired_ids)
+                for snapshot in self._list_role_snapshots(self._snapshot_rows[key])
+            ],
         )
+
+    def _is_between_plans(self, index: int, plan_faults: dict[str, Fault], start_s: float) -> bool:
+        """Whether no plan contains the time_s of a row with roles. False once it has ended."""
+        fault = self._rows[index]
+        if resolved := plan_faults.get(f"role-{index}"):
+            return resolved.time_s > fault.time_s
+        return fault.end_s >= start_s
+
+    def _list_role_snapshots(self, index: int) -> list[tuple[str, int]]:
+        snapshots = [(f"role-{index}", satellite) for satellite in self._satellites]
+        named_satellites = self._list_local_targets(self._rows[index])
+        return snapshots + [(f"row-{index}", satellite) for satellite in named_satellites]
+
+    def _pop_role_snapshots(self, start_s: float, deadline_s: float) -> list[tuple[str, int]]:
+        snapshots = []
+        for index, time_s in list(self._snapshot_times_s.items()):
+            if time_s <= deadline_s:
+                del self._snapshot_times_s[index]
+                if self._rows[index].time_s >= start_s:  # otherwise this host has restarted
+                    snapshots += self._list_role_snapshots(index)
+        return snapshots
 
     def build_timeline(self, satellite_count: int) -> FaultTimeline:
         """Describe the faults of all hosts' satellites at the last boundary."""
         boundary_s, recoveries_s = self.checkpoint.start_s, dict[int, float]()
         times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
+        times_s += self._snapshot_times_s.values()
         ground_recovery_s = 0.0
         for fault in self._active.values():
             firing_s = math.nextafter(fault.time_s, math.inf)

@@ -1,12 +1,12 @@
 """Seeded random faults, aimed at the transfers, partial sums and commits of a plan."""
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
 from orbital_rebalancer.records.log import Plan
-from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, Fault
+from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
 
 TRANSFER_SHARE = 0.75
@@ -14,6 +14,24 @@ TRANSFER_SHARE = 0.75
 COORDINATOR_SHARE = 0.1
 """Share of crashes and pauses that strike the leader."""
 MAX_PARTITION_SHARE = 0.25
+
+
+def _resolve_roles(fault: Fault, schedule: Schedule) -> Fault:
+    """Return fault for the nodes that have its roles in the first schedule that reaches time_s."""
+    nodes: set[int | None] = {schedule.leader} if "leader" in fault.roles else set()
+    nodes.update(schedule.standbys if "standbys" in fault.roles else ())
+    named_nodes = {*fault.targets, *([None] if fault.includes_coordinator else [])}
+    time_s, duration_s = max(fault.time_s, schedule.start_s), fault.duration_s
+    if time_s == fault.time_s:
+        nodes |= named_nodes
+    else:
+        nodes -= named_nodes  # FaultSchedule strikes them at fault.time_s
+        if schedule.leader is not None and fault.kind not in OLD_COPY_FAULT_KINDS:
+            duration_s = max(fault.end_s - time_s, 0.0)
+            if not duration_s and fault.kind not in DISK_FAULT_KINDS:
+                nodes.clear()
+    targets = tuple(sorted(node for node in nodes if node is not None))
+    return Fault(time_s, fault.kind, targets, None in nodes, duration_s)
 
 
 def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[str, Fault]:
@@ -24,15 +42,7 @@ def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[s
     faults = draw_faults(job.scenario, effect.plan, job.world.satellite_count)
     for index, fault in job.role_faults.items():
         if effect.earlier_deadline_s < fault.time_s <= schedule.deadline_s:
-            nodes: set[int | None] = {schedule.leader} if "leader" in fault.roles else set()
-            nodes.update(fault.targets, schedule.standbys if "standbys" in fault.roles else ())
-            faults[f"role-{index}"] = msgspec.structs.replace(
-                fault,
-                time_s=max(fault.time_s, schedule.start_s),
-                targets=tuple(sorted(node for node in nodes if node is not None)),
-                includes_coordinator=fault.includes_coordinator or None in nodes,
-                roles=(),
-            )
+            faults[f"role-{index}"] = _resolve_roles(fault, schedule)
     return faults
 
 

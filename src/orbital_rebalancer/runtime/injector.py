@@ -189,6 +189,9 @@ class Injector:
         for key, fault, satellite in boundary.fired:
             if fault.kind == "corrupt_disk":
                 remove_copy(self._get_copy_path(key, satellite))
+        for key, satellite in boundary.unused_snapshots:
+            if (copy_path := self._get_copy_path(key, satellite)).exists():
+                remove_copy(copy_path)
         _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":

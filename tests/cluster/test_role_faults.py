@@ -1,0 +1,69 @@
+"""Scheduled faults that are aimed at a role or at the coordinator, on real processes."""
+
+from itertools import combinations
+
+import pytest
+
+import orbital_rebalancer as orbital
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import read_injected_faults
+
+SCENARIO = """
+constellation.contacts = "contacts.csv"
+data = {{ tiles_per_satellite = 120, tile_size = 8, skew = "shards", tile_bytes = 1e6 }}
+faults.schedule = "faults.csv"
+ground.archive = false
+planner = {{ policy = "full", pilot = false }}
+[training]
+aggregator = "{aggregator}"
+model = "mlp"
+model_bytes = 1e6
+samples_per_round = 32
+tiles_per_s = 5
+target_accuracy = 0.99
+stop_on_plateau = false
+horizon_s = {horizon_s}
+"""
+
+
+def run_job(directory, fault_rows, horizon_s, passes=((0, 50000),), aggregator="orbit"):
+    directory.mkdir(exist_ok=True)
+    rows = ["source,target,start_s,end_s,rate_bps"]
+    rows += (f"gs0,sat0,{start_s},{end_s},1e9" for start_s, end_s in passes)
+    rows += (f"sat{a},sat{b},0,50000,2e9" for a, b in combinations(range(6), 2))
+    (directory / "contacts.csv").write_text("\n".join(rows))
+    (directory / "faults.csv").write_text("\n".join(["time_s,kind,target,duration_s", *fault_rows]))
+    path = directory / "scenario.toml"
+    path.write_text(SCENARIO.format(aggregator=aggregator, horizon_s=horizon_s))
+    summary = orbital.run(orbital.load_scenario(path), output=directory / "run").summary
+    assert orbital.check(directory / "run").verdict != "violated"
+    return summary
+
+
+@pytest.mark.parametrize("kind", ["stale_disk", "stale_live_disk"])
+def test_stale_disk_of_the_leader_has_the_stated_age(tmp_path, kind):
+    expected, actual = (
+        run_job(tmp_path / target, [f"70,{kind},{target},69"], 250)["missing_tile_counts"]
+        for target in ("sat0", "leader")
+    )
+    assert expected["sat0"] > 0
+    assert actual == expected
+    assert not list((tmp_path / "leader/run/injector").glob("role-*"))
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "expected_targets", "expected_end_s"), [(100, (), 500), (520, (0,), 530)]
+)
+def test_fault_before_the_first_lease_keeps_its_interval(
+    tmp_path, duration_s, expected_targets, expected_end_s
+):
+    run_job(tmp_path, [f"10,crash,leader;sat3,{duration_s}"], 600, [(500, 50000)])
+    faults = read_injected_faults(RunDirectory(tmp_path / "run"))
+    intervals = [(f.targets, round(f.time_s), round(f.time_s + f.duration_s)) for f in faults]
+    assert intervals == [((3,), 10, 10 + duration_s), (expected_targets, 500, expected_end_s)]
+
+
+def test_outage_after_a_pause_in_the_same_epoch_is_charged(tmp_path):
+    fault_rows = "4000,pause,coordinator,2", "4900,crash,coordinator,3600"
+    summary = run_job(tmp_path, fault_rows, 8700, [(0, 40), (5000, 5100), (8600, 9000)], "ground")
+    assert summary["recovery_s"] == pytest.approx(3602)
