@@ -15,6 +15,7 @@ from etcd_support import SECRET, require_etcd
 
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.transport.credentials import derive_credentials
 
 
 @pytest.fixture
@@ -84,3 +85,17 @@ def reference(tmp_path_factory, worker_id):
 @pytest.fixture(scope="session")
 def orbit_reference(tmp_path_factory, worker_id):
     return run_reference(tmp_path_factory, worker_id, "orbit-reference", ORBIT_SETTINGS)
+
+
+@pytest.fixture
+def resume_host(start_launcher):
+    return lambda directory, *options: start_launcher(
+        directory, "resume", directory, *options, environment={"ORBITAL_REBALANCER_SECRET": SECRET}
+    )
+
+
+@pytest.fixture
+def etcd_access(etcd_settings, tmp_path):
+    """The endpoints and credentials."""
+    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
+    return endpoints, derive_credentials(SECRET, tmp_path / "tls")

@@ -31,7 +31,6 @@ from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
 from orbital_rebalancer.storage.memory_log import MemoryLog
-from orbital_rebalancer.transport.credentials import derive_credentials
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
@@ -58,20 +57,6 @@ from orbital_rebalancer.runs.stopped_log import StoppedLog
 StoppedLog.delete_from_etcd = lambda self: signal.raise_signal(signal.SIGKILL)
 """
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
-
-
-@pytest.fixture
-def resume_host(start_launcher):
-    return lambda directory, *options: start_launcher(
-        directory, "resume", directory, *options, environment=ENVIRONMENT
-    )
-
-
-@pytest.fixture
-def etcd_access(etcd_settings, tmp_path):
-    """The endpoints and credentials."""
-    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
-    return endpoints, derive_credentials(SECRET, tmp_path / "tls")
 
 
 def start_hosts(start_host, settings, **options):

@@ -318,6 +318,10 @@ class Custody:
         if self._epoch > self._log.ground_epoch_count:  # another fork may own any copy
             self._ever_missing.add(self._held.find_absent(previous))
         has_evidence = self._shows_damage(event)
+        if self._follows_gap and (self._is_damaged or has_evidence):
+            for epoch, change in self._owned.changes:  # the gap may hide their Stored events
+                if epoch <= self._epoch and self._history.has_gap(self._satellite, epoch):
+                    self._ever_missing.add(self._held.find_absent(change.received))
         if event.journal_byte_count is not None:
             self._journal_byte_count = event.journal_byte_count
         if self._is_damaged or has_evidence:

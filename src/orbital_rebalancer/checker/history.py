@@ -45,6 +45,7 @@ class HostFile(NamedTuple):
     is_stopped: bool
     terms: set[int]
     """Of its EpochStarted events."""
+    acquired_terms: set[int]
     read_events: Callable[[IntArray], Iterator[Any]]
 
 
@@ -172,8 +173,17 @@ class History:
         first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
         is_stopped = host_events[-1] == (self.event_count - 1, HostStopped())
         terms = {event.term for _, event in host_events if isinstance(event, EpochStarted)}
+        acquired_terms = {event.term for _, event in host_events if isinstance(event, Elected)}
         self._files.append(
-            HostFile(start, first_epoch, epoch or None, is_stopped, terms, file.read_events)
+            HostFile(
+                start,
+                first_epoch,
+                epoch or None,
+                is_stopped,
+                terms,
+                acquired_terms,
+                file.read_events,
+            )
         )
         self._file_offsets.append(self.event_count)
         self.hosts[start.host_index].append(self._files[-1])
@@ -311,10 +321,11 @@ class History:
         ):
             return True
         earlier, file = [other for other in files[:index] if other.terms], files[index]
-        if not (earlier and file.terms and files[index - 1].is_stopped):
+        terms = file.terms or file.acquired_terms
+        if not (earlier and terms and files[index - 1].is_stopped):
             return False
         elected = {event.term for event in self.leader_events if isinstance(event, Elected)}
-        skipped_terms = set(range(max(earlier[-1].terms) + 1, min(file.terms) + 1)) - elected
+        skipped_terms = set(range(max(earlier[-1].terms) + 1, min(terms) + 1)) - elected
         return bool(skipped_terms) or (file.first_epoch or 0) > (earlier[-1].last_epoch or 0) + 1
 
     def _build_restart(self, file: HostFile) -> Restart:

@@ -103,8 +103,7 @@ def write_inventory(
         directory, satellites, initial_counts, record_byte_count, None
     ) as await_inventory:
         inventory = await_inventory()
-    path = directory.history / f"host-{host_index}.inventory.json"
-    with replace_file(path) as temporary_path:
+    with replace_file(directory.get_inventory_path(host_index)) as temporary_path:
         temporary_path.write_bytes(msgspec.json.encode(inventory))
 
 

@@ -83,10 +83,28 @@ class RunDirectory:
         """host-H-START.jsonl event files, and host-H.inventory.json of other hosts' stores."""
         return self.root / "history"
 
+    def get_inventory_path(self, host_index: int) -> Path:
+        return self.history / f"host-{host_index}.inventory.json"
+
     @property
     def replicated_debits(self) -> Path:
         """On host 0 of several, the LoadDebited events that etcd held, as JSON lines."""
         return self.root / "replicated-debits.jsonl"
+
+    @property
+    def last_start(self) -> Path:
+        """On one of several hosts, the HostStarted.start_id of its satellites' last start."""
+        return self.root / "last-start"
+
+    @property
+    def log_id(self) -> Path:
+        """On one of several hosts, the first leader of the log that its coordinator last joined."""
+        return self.root / "log-id"
+
+    @property
+    def finished_inventories(self) -> Path:
+        """On host 0 of a reopened job, the other hosts' inventories of its last summary."""
+        return self.root / "finished-inventories"
 
     @property
     def models(self) -> Path:

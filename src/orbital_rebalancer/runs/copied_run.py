@@ -34,11 +34,12 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
     if not log.scenario.cluster.etcd_endpoints:
         return log
     if is_at_recorded_path(log.directory, identity):
-        if not identity.options.hosts and log.has_advanced_elsewhere():
+        if len(identity.options.hosts) <= 1 and log.has_advanced_elsewhere():
+            alternative = ", or move this one to another path to continue from its own last version"
             raise InputError(
                 f"{log.directory.root} is a backup: the log {identity.options.run_name!r} in etcd "
-                "has later commits. Nothing was changed. Restore the newer directory, or "
-                "move this one to another path to continue from its own last version."
+                "has later commits. Nothing was changed. Restore the newer directory"
+                f"{'' if identity.options.hosts else alternative}."
             )
         is_same_machine = identity.machine_hash in (None, read_machine_hash())
         return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)

@@ -84,6 +84,7 @@ def _copy_log(directory: RunDirectory, path: Path, is_truncated: bool) -> None:
         has_later_commits,
         is_at_recorded_path,
     )
+    from orbital_rebalancer.runs.log_guard import require_joined_log
     from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
     from orbital_rebalancer.storage.etcd_log import EtcdLog
     from orbital_rebalancer.storage.sqlite_log import copy_log
@@ -100,6 +101,8 @@ def _copy_log(directory: RunDirectory, path: Path, is_truncated: bool) -> None:
                 genesis = decode_log_record(entry.payload)
                 if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
                     sys.exit(f"the log {run_name!r} belongs to another job")
+                if len(identity.options.hosts) > 1:
+                    require_joined_log(directory, run_name, log.read_first_leader_id())
             if not identity.options.hosts and (
                 not is_at_recorded_path(directory, identity) or has_later_commits(log, directory)
             ):

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import msgspec
 import numpy as np
@@ -28,6 +28,8 @@ from orbital_rebalancer.records.history import (
     FaultInjected,
     FileDamaged,
     HistoryEvent,
+    HostStarted,
+    HostZeroSeen,
     LoadDebited,
     ParcelSent,
     Recovered,
@@ -35,6 +37,7 @@ from orbital_rebalancer.records.history import (
     UnscheduledFault,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS
 
 Debits: TypeAlias = dict[tuple[int, str | tuple[int, int]], list[tuple[float, float, float]]]
 """Loads by satellite and either LoadDebited.key or (epoch, attempt)."""
@@ -108,6 +111,10 @@ def read_debits(directory: RunDirectory, *types: type[Debited | LoadDebited]) ->
     return _merge_debits(_find_events(directory, "host-*.jsonl", *types))
 
 
+def list_debiting_satellites(directory: RunDirectory, file_name: str) -> set[int]:
+    return {event.satellite for event in _find_events(directory, file_name, Debited, LoadDebited)}
+
+
 def _merge_debits(events: Iterable[Debited | LoadDebited]) -> Debits:
     debits: Debits = {}
     for event in events:
@@ -154,26 +161,67 @@ def read_parcel_hops(directory: RunDirectory) -> RecordArray:
     return np.sort(np.array(list(rows), HOP), order="start_s")
 
 
+class _DamageAttribution:
+    """Finds the satellites whose stores show damage that no scheduled fault explains.
+
+    A fault explains all damage until the attempt after the recovery that follows its discovery.
+    corrupt_disk also explains bad tiles and files later on, since a recovery leaves their bytes.
+    """
+
+    def __init__(self) -> None:
+        self.unscheduled: set[int] = set()
+        self._stages: dict[int, Literal["injected", "discovered", "recovered"]] = {}
+        self._corrupted: set[int] = set()
+        self._journal_byte_counts: dict[int, int] = {}
+
+    def add_event(self, event: HistoryEvent) -> None:
+        match event:
+            case EpochStarted():
+                self._stages = {
+                    key: stage for key, stage in self._stages.items() if stage != "recovered"
+                }
+            case DiskDamaged() if event.kind in (*DISK_FAULT_KINDS, "rewound"):
+                self._stages[event.satellite] = "injected"
+                if event.kind == "corrupt_disk":
+                    self._corrupted.add(event.satellite)
+            case FileDamaged(error=str()):
+                self.unscheduled.add(event.satellite)
+            case DiskDamaged(kind="replaced"):
+                self._add_damage(event.satellite, is_corruption=False)
+            case DiskDamaged() | FileDamaged() | Recovered(has_bad_tiles=True):
+                self._add_damage(event.satellite, is_corruption=True)
+        if isinstance(event, Recovered | Stored) and event.journal_byte_count is not None:
+            if event.journal_byte_count < self._journal_byte_counts.get(event.satellite, 0):
+                self._add_damage(event.satellite, is_corruption=False)
+            self._journal_byte_counts[event.satellite] = event.journal_byte_count
+        if isinstance(event, Recovered) and self._stages.get(event.satellite) == "discovered":
+            self._stages[event.satellite] = "recovered"
+
+    def _add_damage(self, satellite: int, is_corruption: bool) -> None:
+        if satellite in self._stages:
+            self._stages[satellite] = "discovered"
+        elif not (is_corruption and satellite in self._corrupted):
+            self.unscheduled.add(satellite)
+
+
 def count_unscheduled_faults(directory: RunDirectory) -> int:
-    """Count the failed processes, hosts and disks, and the stores with unscheduled damage."""
-    fault_count, damaged = 0, set()
-    scheduled: set[int] = set()
-    failing: set[int] = set()
-    journal_byte_counts: dict[int, int] = {}
-    types = (UnscheduledFault, FaultInjected, DiskDamaged, FileDamaged, Recovered, Stored)
-    events = _find_events(directory, "host-*.jsonl", *types)
+    """Count the failed processes, hosts and disks, and the stores with unscheduled damage.
+
+    The result is at least 1 if host 0 has lost the history of a start, with its failures.
+    """
+    fault_count, damage = 0, _DamageAttribution()
+    seen_start_ids, start_ids = set(), set()
+    types = (UnscheduledFault, HostStarted, HostZeroSeen, EpochStarted)
+    store_types = (DiskDamaged, FileDamaged, Recovered, Stored)
+    events = _find_events(directory, "host-*.jsonl", *types, *store_types)
     for event in chain(events, read_inventories(directory).list_recoveries()):
         match event:
             case UnscheduledFault():
                 fault_count += 1
-            case FaultInjected() if "disk" in event.kind:
-                scheduled.update(event.targets)
-            case FileDamaged(error=str()):
-                failing.add(event.satellite)
-            case DiskDamaged() | FileDamaged() | Recovered(has_bad_tiles=True):
-                damaged.add(event.satellite)
-            case Recovered() | Stored() if event.journal_byte_count is not None:
-                if event.journal_byte_count < journal_byte_counts.get(event.satellite, 0):
-                    damaged.add(event.satellite)
-                journal_byte_counts[event.satellite] = event.journal_byte_count
-    return fault_count + len(damaged - scheduled | failing)
+            case HostStarted(host_index=0):
+                start_ids.add(event.start_id)
+            case HostZeroSeen():
+                seen_start_ids.add(event.start_id)
+            case _:
+                damage.add_event(event)
+    return max(fault_count + len(damage.unscheduled), int(not seen_start_ids <= start_ids))

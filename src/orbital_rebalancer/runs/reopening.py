@@ -22,6 +22,7 @@ from orbital_rebalancer.runs.stopping_limits import (
     require_feasible_limits,
 )
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
+from orbital_rebalancer.runtime.election import build_empty_hosts_error
 from orbital_rebalancer.runtime.gauge_file import read_gauges
 
 
@@ -128,7 +129,18 @@ def prepare_replacement(job: Job, log: StoppedLog) -> bool:
     if limits == get_stopping_limits(job.scenario.training):
         return False
     _validate_extension(job, log, limits)
+    _wait_for_job_files(job, log)
     return True
+
+
+@enter_stage("Waiting for a host that has the files of the finished job")
+def _wait_for_job_files(job: Job, log: StoppedLog) -> None:
+    """Raise InputError unless such a host publishes its gauges. Empty hosts may mean a new job."""
+    deadline_s = time.monotonic() + job.scenario.cluster.stall_timeout_s
+    while not log.read_published_gauges():
+        if time.monotonic() > deadline_s:
+            raise build_empty_hosts_error(log.deployment.run_name)
+        time.sleep(POLL_INTERVAL_S)
 
 
 def must_fetch_result(job: Job, log: StoppedLog) -> bool:

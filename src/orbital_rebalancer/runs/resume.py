@@ -4,6 +4,8 @@ from collections import deque
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.log import Finish, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -21,10 +23,13 @@ from orbital_rebalancer.runs.run import (
     ProgressCallback,
     delete_finished_log,
     launch_host,
+    open_deployment,
     repeat_handovers,
 )
 from orbital_rebalancer.runs.status import require_run_directory
+from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runs.stored_readers import select_stored_readers
+from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
@@ -64,6 +69,8 @@ def resume_run(
             else:
                 repeat_handovers(scenario, directory, lambda: read_secret(secret_file))
             return summary
+    if not finish and values.keys().isdisjoint(STOPPING_KEYS):
+        scenario = _revert_unused_limits(scenario, directory, secret_file)
     scenario = apply_overrides(scenario, values)
     try:
         validate_files(scenario)
@@ -76,6 +83,26 @@ def resume_run(
         return launch_host(
             inputs, run_directory, options, secret, on_progress, mode, polls_satellites=has_work
         )
+
+
+def _revert_unused_limits(
+    scenario: Scenario, directory: RunDirectory, secret_file: Path | None
+) -> Scenario:
+    """Undo an interrupted --set on one of several hosts, unless a leader has applied it.
+
+    The other hosts may have been interrupted before they stored it.
+    """
+    options = read_identity(directory).options
+    if len(options.hosts) <= 1:
+        return scenario
+    accepted, limits = read_accepted_settings(directory), get_stopping_limits(scenario.training)
+    values = {key.removeprefix("training."): accepted[key] for key in STOPPING_KEYS}
+    if (training := replace(scenario.training, **values)) == scenario.training:
+        return scenario
+    with open_deployment(scenario, options, read_secret(secret_file)) as deployment:
+        if StoppedLog(scenario, deployment, directory, range(0)).read_leader_limits() == limits:
+            return scenario
+    return replace(scenario, training=training)
 
 
 def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> bool:

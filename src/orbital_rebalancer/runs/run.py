@@ -38,6 +38,7 @@ from orbital_rebalancer.runs.fingerprint import (
     hash_value,
     list_sibling_hashes,
 )
+from orbital_rebalancer.runs.finished_inventories import restore_finished_inventories
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
     STOPPING_KEYS,
@@ -213,6 +214,8 @@ def launch_host(
             log.verify_log(job.job_id)
 
         verify_log()
+        if has_started and mode != "finish":  # A later horizon is validated against the gauges.
+            log.discard_stale_gauges()
         if options.host_index > 0 and mode != "finish":
             has_new_limits = has_started and has_changed_limits(job, log)
             gauges = read_gauges(directory.root, job.world.satellite_count)
@@ -441,8 +444,11 @@ def _run_cluster(
             log.finish_job("diverged", str(error))
         except BaseException as error:
             log_offsets.close()  # write_results calls the user's model in this process.
-            # A refused replacement must leave its directory empty.
-            has_joined = directory.progress.exists() or not isinstance(error, InputError)
+            # A refused replacement must leave its directory empty. Before its first term, the log
+            # may be another job's.
+            has_joined = directory.progress.exists() or (
+                not isinstance(error, InputError) and bool(find_last_terms(directory))
+            )
             if topology.host_index == 0 and (has_joined or topology.host_count == 1):
                 # The log may be empty or unreachable, and the disk full.
                 with contextlib.suppress(InputError, InfeasibleError, OSError):
@@ -486,6 +492,7 @@ def _write_summary(
         log.verify_log(job.job_id)
     log.copy_from_etcd()
     log.delete_handovers()
+    restore_finished_inventories(directory)
     _write_host_inventory(job, log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
@@ -495,6 +502,7 @@ def _write_summary(
     summary["provisioning_wall_s"] = provisioning_wall_s
     summary["wall_time_s"] = wall_time_s or _measure_process_age_s()
     _publish_summary(directory, summary)
+    directory.finished_inventories.unlink(missing_ok=True)
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()
     return summary

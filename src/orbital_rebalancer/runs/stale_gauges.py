@@ -3,13 +3,16 @@
 After a lease, a plan's level is only an estimate, so it cannot correct such a gauge.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 
+from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import read_debits
+from orbital_rebalancer.runs.fault_history import list_debiting_satellites, read_debits
 from orbital_rebalancer.runtime.gauge_file import initialize_gauges, read_gauges
+from orbital_rebalancer.runtime.history_writer import get_start_id
 
 _Debit = tuple[int, str | tuple[int, int], float]
 """The satellite and key, as in Debits, and a mission time that its gauge has reached."""
@@ -17,17 +20,32 @@ _Debit = tuple[int, str | tuple[int, int], float]
 
 def _list_reported_debits(payloads: Iterable[bytes], satellites: list[int]) -> Iterator[_Debit]:
     """Yield the debit of each plan of a leader in orbit that one of satellites has reported on."""
-    starts_s = {}
+    times_s = {}
     for record in map(decode_log_record, payloads):
         if isinstance(record, Plan) and record.attempt == 0:
-            starts_s[record.epoch] = record.schedule.start_s
+            schedule = record.schedule  # The previous plan's debit reaches start_s itself.
+            times_s[record.epoch] = math.nextafter(schedule.start_s, schedule.deadline_s)
         elif isinstance(record, Commit) and record.leader is not None:
             for satellite in filter(record.reported.__getitem__, satellites):
-                yield satellite, (record.epoch, 0), starts_s[record.epoch]
+                yield satellite, (record.epoch, 0), times_s[record.epoch]
+
+
+def _find_overwritten_satellites(directory: RunDirectory, host_index: int) -> set[int]:
+    """If a backup was copied over directory, return the satellites with debits of later starts."""
+    if not directory.last_start.exists():
+        return set()
+    start_id = int(directory.last_start.read_text())
+    return {
+        satellite
+        for path, index in list_history_files(directory).items()
+        if index == host_index and get_start_id(path) > start_id
+        for satellite in list_debiting_satellites(directory, path.name)
+    }
 
 
 def discard_stale_gauges(
     directory: RunDirectory,
+    host_index: int,
     satellites: range,
     payloads: Iterable[bytes],
     replicated_debits: Iterable[LoadDebited],
@@ -50,9 +68,10 @@ def discard_stale_gauges(
         (satellite, key)
         for satellite, key in later_keys & recorded.keys()
         if isinstance(key, str)
-        or min(recorded[satellite, key], default=(0.0,))[0] <= gauges[satellite].time_s
+        or min(recorded[satellite, key], default=(0.0,))[0] < gauges[satellite].time_s
     }
-    if keys := later_keys - included_keys:
-        for satellite, _ in keys:
-            gauges.pop(satellite, None)
+    stale = {satellite for satellite, _ in later_keys - included_keys}
+    if stale := (stale | _find_overwritten_satellites(directory, host_index)) & gauges.keys():
+        for satellite in stale:
+            del gauges[satellite]
         initialize_gauges(directory.root, gauges)

@@ -46,11 +46,13 @@ from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.covered_log import find_covered_prefix, has_host_zero_stopped
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
+from orbital_rebalancer.runs.finished_inventories import save_finished_inventories
 from orbital_rebalancer.runs.inherited_log import copy_inherited_log, has_later_commits
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
     collect_evidence,
     read_stored_payloads,
+    require_joined_log,
     verify_log,
 )
 from orbital_rebalancer.runs.log_reader import LogReader
@@ -85,6 +87,12 @@ def _read_last_records(log: CommitLog, record_count: int) -> list[LogRecord]:
     return [decode_log_record(entry.payload) for entry in entries]
 
 
+def _has_later_result(log: CommitLog, entry_count: int) -> bool:
+    """Return whether log has finished, with a plan after its first entry_count entries."""
+    records = (decode_log_record(entry.payload) for entry in log.read_entries(entry_count))
+    return has_job_finished(log) and any(isinstance(record, Plan) for record in records)
+
+
 def _find_open_ground_epoch(log: CommitLog) -> int | None:
     """Return the epoch that the ground has planned for itself but not committed, if any."""
     epoch = None
@@ -114,6 +122,10 @@ class StoppedLog:
         """Raise an error unless the log is job_id's, intact, and as new as the directory."""
         evidence = collect_evidence(self.directory)
         self.inspect_payloads(lambda payloads: verify_log(payloads, job_id, evidence))
+        if len(self.deployment.hosts) > 1:
+            require_joined_log(
+                self.directory, self.deployment.run_name, self.read_first_leader_id()
+            )
 
     def inspect_payloads(self, inspect: Callable[[Iterator[bytes]], object]) -> bool:
         """Call inspect with the log from which the job would continue, and change nothing.
@@ -226,7 +238,9 @@ class StoppedLog:
             payloads = (entry.payload for entry in log.read_entries())
             debits = (msgspec.json.decode(line, type=LoadDebited) for line in log.read_debits())
             try:
-                discard_stale_gauges(self.directory, self.satellites, payloads, debits)
+                discard_stale_gauges(
+                    self.directory, self.deployment.host_index, self.satellites, payloads, debits
+                )
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
@@ -265,6 +279,11 @@ class StoppedLog:
         def restore_log(log: Any) -> None:
             is_current = len(self.deployment.hosts) <= 1 or self.directory.summary.exists()
             with contextlib.closing(SqliteLog(self.directory.commit_log)) as copy:
+                if self.directory.summary.exists() and _has_later_result(log, copy.get_length()):
+                    raise build_violation(
+                        f"{self.directory.commit_log} has {copy.get_length()} entries, but the job "
+                        f"finished with {log.get_length()} in another directory of host 0"
+                    )
                 if log.get_length() or not copy.get_length():
                     return
                 archived_length = log.read_archived_length(copy)
@@ -498,6 +517,8 @@ class StoppedLog:
 
     def remove_summary(self) -> None:
         """Turn a finished run into a stopped one. Until reopen_job, it finishes again unchanged."""
+        if self.deployment.host_index == 0 and self.directory.summary.exists():
+            save_finished_inventories(self.directory, len(self.deployment.hosts))
         if self._has_copy():
             self._use_log(self._update_copy)
         self.directory.summary.unlink(missing_ok=True)

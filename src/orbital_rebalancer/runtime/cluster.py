@@ -21,7 +21,7 @@ from orbital_rebalancer.base.errors import (
     InputError,
     ViolationError,
 )
-from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.scratch import reserve_huge_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
@@ -232,6 +232,9 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
     remove_inventory(host.directory, host.topology.host_index)
     history = HistoryWriter(host.history_path)
     index, start_id = host.topology.host_index, get_start_id(host.history_path)
+    if host.topology.host_count > 1:
+        publish_file(host.directory.last_start, [str(start_id).encode()])
+        sync_path(host.directory.root)
     history.record(
         HostStarted(
             FORMAT_VERSION, index, satellites.start, satellites.stop, checksum_sums, start_id

@@ -53,7 +53,7 @@ def _ends_with(log: CommitLog, record_type: type) -> bool:
 
 def build_empty_hosts_error(run_name: str) -> InputError:
     return InputError(
-        f"etcd has the log {run_name!r} of an unfinished job, but no host has that job's files in "
+        f"etcd has the log {run_name!r} of an earlier job, but no host has that job's files in "
         "its --output directory. Resume the job in its own directories. To start a new one, use "
         f"another --run-name, or first run `free-etcd --delete {run_name}`."
     )

@@ -27,14 +27,10 @@ def is_host_file(name: str, host_index: int) -> bool:
     return re.fullmatch(rf"host-{host_index}(-\d+\.jsonl|\.inventory\.json)", name) is not None
 
 
-def _get_inventory_name(host_index: int) -> str:
-    return f"host-{host_index}.inventory.json"
-
-
 def remove_inventory(directory: RunDirectory, host_index: int) -> None:
     """An inventory describes the stores only until their host starts its satellites again."""
     with contextlib.suppress(FileNotFoundError):
-        (directory.history / _get_inventory_name(host_index)).unlink()
+        directory.get_inventory_path(host_index).unlink()
         sync_path(directory.history)
 
 
@@ -90,7 +86,7 @@ class HistoryFetcher:
             while True:
                 sizes = get_file_sizes(directory, self._host_index)
                 if is_first_request:
-                    sizes.pop(_get_inventory_name(self._host_index), None)
+                    sizes.pop(self._host.directory.get_inventory_path(self._host_index).name, None)
                 connection.send_frame(encode(FetchHistory(sizes, self.stop, start_id)))
                 reply = await asyncio.wait_for(replies.get(), route.security.link_timeout_s)
                 if reply is None:

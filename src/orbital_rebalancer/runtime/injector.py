@@ -101,7 +101,7 @@ class Injector:
                 remove_copy(path)
             elif self._is_first_attempt and begin.tag.attempt == 0:
                 self._supervisor.kill_child(satellite)
-                self._history.write(DiskDamaged(satellite, "replaced"))
+                self._history.write(DiskDamaged(satellite, "rewound"))
                 self._record_intact_tiles(satellite, [])
                 replace_directory(self._host.directory.get_satellite_directory(satellite), path)
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, cast
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError
@@ -37,6 +38,7 @@ class JoinedLog:
         if self._has_several_hosts and term and not self.initial_term:
             buffer = self._host.counters.first_leader_id
             data = (first_leader_id or self._log.read_first_leader_id()).encode()
+            publish_file(self._host.directory.log_id, [data])
             buffer[:] = data.ljust(len(buffer), b"\0")[: len(buffer)]
             self._host.counters.initial_term[0] = term
 
