@@ -23,6 +23,9 @@ SCENARIO = Path(__file__).parent / "cluster" / "scenario.toml"
 SATELLITE_COUNT = 9
 HOST_COUNT = 3
 PORTS_PER_HOST = SATELLITE_COUNT + 3
+MAX_PORT_LOCK_COUNT = 5
+"""Per process. The suite has more tests of several hosts than there are blocks of ports."""
+_port_locks = []
 GATE_EPOCH = 6
 MIDDLE_EPOCH = 3
 """An epoch that is committed before the gate of gated_policy.py."""
@@ -187,7 +190,10 @@ def find_free_hosts(host_count):
         ports = range(lock_port + 1, lock_port + 1 + host_count * step)
         with contextlib.suppress(OSError):
             # Holding lock_port keeps concurrent tests out of the block.
-            atexit.register(socket.create_server(("127.0.0.1", lock_port)).close)
+            _port_locks.append(socket.create_server(("127.0.0.1", lock_port)))
+            atexit.register(_port_locks[-1].close)
+            if len(_port_locks) > MAX_PORT_LOCK_COUNT:
+                _port_locks.pop(0).close()
             for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
             return ",".join(f"127.0.0.1:{port}" for port in ports[::step])

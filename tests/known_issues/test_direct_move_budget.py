@@ -17,9 +17,9 @@ planner.pilot = false
 model = "mlp"
 tiles_per_s = 500
 max_samples_per_round = 2048
-target_accuracy = 0.39
+target_accuracy = 0.35
 horizon_s = 100
-energy_budget_wh = 0.21
+energy_budget_wh = 0.15
 """
 KNOWN_ISSUE = mark_known_issue("a move may spend half of the remaining budget")
 
