@@ -6,7 +6,10 @@
 
 **Fix.** A fault explains damage only from its injection to the attempt after its discovery and the recovery (`runs/fault_history.py`). `full_disk` explains none.
 
-**Left.** After `corrupt_disk`, bad bytes remain in the store, so further bad bytes of that satellite are not counted.
+**Failed attempt.** At first only `corrupt_disk` explained later bad tiles. But a wiped store reports its absent initial segment at every verification, so a run with only scheduled faults got a count of 1.
+
+**Left.** A recovery does not record which tiles are bad, so after a scheduled disk fault further bad bytes of that satellite are not counted. A lost or older directory is.
+`tests/known_issues/test_fault_count.py` has the expected failure.
 
 **Cost.** The summary also scans the `EpochStarted` events.
 

@@ -165,13 +165,13 @@ class _DamageAttribution:
     """Finds the satellites whose stores show damage that no scheduled fault explains.
 
     A fault explains all damage until the attempt after the recovery that follows its discovery.
-    corrupt_disk also explains bad tiles and files later on, since a recovery leaves their bytes.
+    It also explains bad tiles and files later on, since no recovery repairs the initial segment.
     """
 
     def __init__(self) -> None:
         self.unscheduled: set[int] = set()
         self._stages: dict[int, Literal["injected", "discovered", "recovered"]] = {}
-        self._corrupted: set[int] = set()
+        self._targets: set[int] = set()
         self._journal_byte_counts: dict[int, int] = {}
 
     def add_event(self, event: HistoryEvent) -> None:
@@ -182,8 +182,7 @@ class _DamageAttribution:
                 }
             case DiskDamaged() if event.kind in (*DISK_FAULT_KINDS, "rewound"):
                 self._stages[event.satellite] = "injected"
-                if event.kind == "corrupt_disk":
-                    self._corrupted.add(event.satellite)
+                self._targets.add(event.satellite)
             case FileDamaged(error=str()):
                 self.unscheduled.add(event.satellite)
             case DiskDamaged(kind="replaced"):
@@ -200,7 +199,7 @@ class _DamageAttribution:
     def _add_damage(self, satellite: int, is_corruption: bool) -> None:
         if satellite in self._stages:
             self._stages[satellite] = "discovered"
-        elif not (is_corruption and satellite in self._corrupted):
+        elif not (is_corruption and satellite in self._targets):
             self.unscheduled.add(satellite)
 
 
