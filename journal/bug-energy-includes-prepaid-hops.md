@@ -11,6 +11,8 @@ From the first such epoch on, battery levels follow from the debits, as after a 
 
 **Rejected.** Counting a started hop in full, as in a surplus epoch: one hop of a long transfer can last longer than the whole job.
 
+**Regression.** The first version also changed the condition of a run's reason, which then blamed a leading satellite under a leader on the ground. The independent test of the fixes found that, and it is fixed.
+
 **Cost.** Format version 7, because `check` must keep the old rule for runs that finished earlier. Such a run's summary reads the history's debits once more.
 
 **Test.** `tests/runs/test_prepaid_energy.py`.

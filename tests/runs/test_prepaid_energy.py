@@ -71,3 +71,14 @@ def test_check_refuses_a_value_that_includes_later_hops(run_path, key):
         assert orbital.check(run_path).verdict == "violated"
     finally:
         path.write_text(text)
+
+
+def test_reason_of_an_idle_run_names_no_leading_satellite(run_path, tmp_path):
+    contacts = (run_path.parent / "contacts.csv").read_text()
+    contacts = contacts.replace("gs0,sat0,0,50000", "gs0,sat0,0,22")
+    (tmp_path / "contacts.csv").write_text(contacts)
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    overrides = "training.horizon_s=2000", "training.target_accuracy=0.99"
+    scenario = orbital.load_scenario(tmp_path / "scenario.toml", overrides)
+    reason = orbital.run(scenario, output=tmp_path / "run").summary["reason"]
+    assert "no satellite could exchange the model with the ground" in reason

@@ -146,9 +146,11 @@ def forecast_run(
     moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in moving)])
     tile_hops = np.concatenate([np.zeros(0, HOP), *map(Schedule.select_tile_hops, moving)])
     tile_count = int(moves["tile_count"].sum()) + round(rest.tile_count)
-    parts_s = np.sum(
-        [TimeUse(), *map(split_epoch_time, schedules, (later.time_s for later in snapshots[1:]))], 0
+    time_uses = (
+        split_epoch_time(schedule, later.time_s, world.contacts.rows)
+        for schedule, later in zip(schedules, snapshots[1:], strict=False)
     )
+    parts_s = np.sum([TimeUse(), *time_uses], 0)
     time_use = TimeUse(*(parts_s * end_s / max(parts_s.sum(), 1e-9)).tolist())
     decision = states[min(1, len(schedules))].decision
     return Forecast(

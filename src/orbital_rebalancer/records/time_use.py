@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import Schedule
 
@@ -18,12 +19,18 @@ class TimeUse(NamedTuple):
     energy_wait_s: float = 0.0
 
 
-def split_epoch_time(schedule: Schedule, end_s: float) -> TimeUse:
-    """Split the time from schedule.start_s to end_s, at which the next epoch starts."""
+def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) -> TimeUse:
+    """Split the time from schedule.start_s to end_s, at which the next epoch starts.
+
+    contacts are CONTACT rows. A hop occupies its link until it has arrived.
+    """
     hops, training, total_s = schedule.hops, schedule.training, end_s - schedule.start_s
     hops = hops[hops["has_model"] if len(training) else hops["kind"] == HopKind.TILES]
     hops = hops[hops["start_s"].argsort()]
-    ends_s = np.maximum.accumulate(np.append(schedule.start_s, hops["end_s"].clip(max=end_s)))
+    arrivals_s = hops["end_s"].copy()
+    has_contact = (hops["contact"] >= 0) & (hops["contact"] < len(contacts))
+    arrivals_s[has_contact] += contacts["light_s"][hops["contact"][has_contact]]
+    ends_s = np.maximum.accumulate(np.append(schedule.start_s, arrivals_s.clip(max=end_s)))
     link_s = float((ends_s[1:] - np.maximum(hops["start_s"], ends_s[:-1])).clip(0).sum())
     if len(training) == 0:
         epoch_s = schedule.deadline_s - schedule.start_s

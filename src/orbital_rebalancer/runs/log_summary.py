@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
-from orbital_rebalancer.checker.run_files import has_started_log, read_world
+from orbital_rebalancer.checker.run_files import has_started_log, read_contacts, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import replace_missing_count
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -72,6 +72,7 @@ class LogSummary:
 
     def __init__(self, reader: LogReader) -> None:
         self._reader, self._world = reader, read_world(reader.directory)
+        self._contacts = read_contacts(reader.directory)
         self.mission_time_s = 0.0
         self.committed = CommittedState.from_genesis(reader.genesis)
         """The state at the target, or else at the last commit within the horizon."""
@@ -140,7 +141,11 @@ class LogSummary:
             self._last_round = epoch
             totals["trained_sample_count"] += int(outcome.contributions["sample_count"].sum())
         has_failed = outcome is None and len(schedule.training) > 0
-        time_use = TimeUse() if has_failed else split_epoch_time(schedule, schedule.deadline_s)
+        time_use = (
+            TimeUse()
+            if has_failed
+            else split_epoch_time(schedule, schedule.deadline_s, self._contacts)
+        )
         increments = {
             **time_use._asdict(),
             "recovery_s": commit.time_s - (schedule.start_s if has_failed else schedule.deadline_s),
@@ -237,7 +242,7 @@ class LogSummary:
         paused_s = self.totals["paused_satellite_s"] - self._version_totals["paused_satellite_s"]
         cause = "no satellite could exchange the model with the ground within "
         cause += "training.max_contact_wait_s"
-        if not self._reader.has_exact_levels:
+        if self._reader.orbit_head_hash:
             cause = "no leading satellite could train and deliver a checkpoint"
         if paused_s:
             cause += f" and afford it ({paused_s:,.0f} satellite-seconds paused for lack of energy)"
