@@ -1,6 +1,7 @@
 """A plug-in's open files, output, working directory and global random generators."""
 
 import json
+import re
 import subprocess
 
 import pytest
@@ -171,3 +172,45 @@ def test_text_log_keeps_its_lines_after_the_trial_round(tmp_path, on_import):
     assert json.loads((tmp_path / "run/summary.json").read_text())["round_count"] > 0
     actual, expected = ((tmp_path / f"{name}.log").read_text() for name in ("actual", "expected"))
     assert actual.count("forward") == expected.count("forward") > 0
+
+
+def test_draws_of_an_import_a_constructor_and_a_policy_are_reproducible(tmp_path):
+    on_import = "draw = lambda role: print(role, np.random.random(), random.random(), flush=True)"
+    write_plugin(tmp_path, f"{on_import}; draw('draw-import')", on_call="draw('draw-policy')")
+    with (tmp_path / "plugin.py").open("a") as file:
+        file.write("initialize = Client.__init__\n")
+        file.write("Client.__init__ = lambda *a: draw('draw-constructor') or initialize(*a)\n")
+    outputs = (run_command("plan", *OPTIONS, cwd=tmp_path) for _ in range(2))
+    first, second = (set(re.findall(r"draw-(\w+) (.*)", p.stdout + p.stderr)) for p in outputs)
+    assert {role for role, _ in first} == {"import", "constructor", "policy"}
+    assert first == second
+
+
+def test_weights_that_a_module_draws_on_import_are_reproducible(tmp_path):
+    pytest.importorskip("torch")
+    on_import = (
+        "import copy; from torch import nn\n"
+        "NETWORK = nn.Sequential(nn.Flatten(), nn.Linear(768, 10))\n"
+        "build_model = lambda: copy.deepcopy(NETWORK)\n"
+        "print(NETWORK[1].bias.tolist(), file=open('biases', 'a'), flush=True)"
+    )
+    write_plugin(tmp_path, on_import)
+    for command in ("validate", "plan"):
+        run_command(command, *OPTIONS, "--set=training.model=plugin:build_model", cwd=tmp_path)
+    first, second = (tmp_path / "biases").read_text().splitlines()
+    assert first == second
+
+
+@pytest.mark.parametrize(
+    "on_train",
+    [
+        "task.learning_rate = self.rate = getattr(self, 'rate', 0.1) * 0.9",
+        "task.learning_rate *= GENERATOR.random()",
+    ],
+)
+def test_state_outside_the_task_is_refused_if_satellites_share_it(tmp_path, on_train):
+    pytest.importorskip("torch")
+    write_plugin(tmp_path, "GENERATOR = np.random.default_rng(0)", on_train=on_train)
+    run_command("plan", *OPTIONS, cwd=tmp_path)
+    options = [*OPTIONS, "--set=training.model=conv_net"]
+    assert "task.state" in run_command("plan", *options, cwd=tmp_path, exit_status=2).stderr

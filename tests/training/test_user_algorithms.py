@@ -196,3 +196,85 @@ def test_a_broadcast_vector_may_use_the_range_of_its_width(
     value = excessive_value
     with pytest.raises(DivergenceError, match="'vector' a value beyond"):
         Fleet().run_round(recipe)
+
+
+def test_results_of_the_model_are_not_overwritten(register_algorithm):
+    results, expected = [], []
+
+    class CollectingClient(ClientAlgorithm):
+        def train(self, task):
+            for batch in task.iterate_batches(4):
+                logits = task.model.compute_logits(task.tiles[batch])
+                expected.append(logits.copy())
+                results.extend((logits, task.compute_gradient(batch)))
+                expected.append(results[-1].copy())
+            return -results[-1]
+
+    Fleet().run_round(register_algorithm(CollectingClient))
+    np.testing.assert_equal(results, expected)
+
+
+def test_assigned_parameters_keep_the_running_statistics(register_algorithm):
+    pytest.importorskip("torch")
+
+    class CopyingClient(ClientAlgorithm):
+        def train(self, task):
+            weights = task.start_parameters.copy()
+            for batch in task.iterate_batches(self.recipe.batch_size):
+                weights -= 0.1 * task.compute_gradient(batch)
+                task.model.parameters = weights.copy()
+            return weights - task.start_parameters
+
+    expected = Fleet("conv_net_bn").run_round(register_algorithm()).parameters
+    result = Fleet("conv_net_bn").run_round(register_algorithm(CopyingClient))
+    assert np.array_equal(result.parameters, expected)
+
+
+def test_loss_of_a_partial_pass_is_the_mean_of_the_used_tiles(register_algorithm):
+    losses = []
+
+    class OneStepClient(ClientAlgorithm):
+        def train(self, task):
+            gradient = task.compute_gradient(task.order[:2])
+            if gradient.any():  # The probe of the charges has zero gradients.
+                losses.append(task.model.loss)
+            return -gradient
+
+    fleet = Fleet()
+    loss = fleet.run_round(register_algorithm(OneStepClient)).loss
+    assert loss == pytest.approx(np.average(losses, weights=fleet.sample_counts.sum(axis=1)))
+
+
+@pytest.mark.parametrize("scale", [1, 1000, 10**6])
+def test_a_small_quantized_statistic_is_accurate_in_every_round(register_algorithm, scale):
+    expected, means = scale * np.float32([30, 10, 8, 2]), []
+
+    class CountingClient(Client):
+        def get_statistic_shapes(self):
+            return {"counts": expected.shape}
+
+        def train(self, task):
+            task.statistics["counts"] = expected
+            return super().train(task)
+
+    class RecordingServer(Server):
+        def compute_step(self, task):
+            means.append(task.statistics["counts"])
+            return task.change
+
+    register_algorithm(CountingClient, RecordingServer)
+    fleet = Fleet()
+    for _ in range(3):
+        fleet.run_round(build_recipe(NAME, TrainingSettings()))
+    np.testing.assert_allclose(means, 3 * [expected], atol=0.05 * expected.max())
+
+
+@pytest.mark.parametrize("value", [False, True])
+@pytest.mark.parametrize("key", ["whitening", "logit_adjustment"])
+def test_defaults_accept_the_boolean_trainer_keys(register_algorithm, key, value):
+    settings = TrainingSettings(update_bits=64, **{key: value})
+    register_algorithm()
+    expected = build_recipe(NAME, settings)
+    assert register_algorithm(**{key: value}) == expected
+    register_algorithm(**{key: not value})
+    assert build_recipe(NAME, settings) == expected

@@ -19,8 +19,8 @@ from orbital_rebalancer.prediction.builtin import (
 )
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.scenario.imports import import_object
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.global_random import import_seeded_object
 
 
 @runtime_checkable
@@ -39,7 +39,7 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
     name, class_count = scenario.planner.predictor, profile.layout.class_count
     if name == "builtin":
         return build_builtin_predictor(scenario, profile, recipe)
-    factory = import_object(name, "planner.predictor")
+    factory = import_seeded_object(name, "planner.predictor")
     predictor = factory(scenario, class_count) if _accepts_two_arguments(factory) else None
     if not isinstance(predictor, Predictor):
         raise InputError(

@@ -26,6 +26,8 @@ class Recipe(
     """A tensor's range over the largest magnitude of any satellite in the round before."""
     sketches_factors: bool = False
     """Whether the excess of a Kronecker factor is sketched. If not, the factor is scaled down."""
+    has_exact_overflow: bool = False
+    """Whether the sketch of a small statistic, unless a factor, has a bucket for each element."""
     has_recovery: bool = False
     """Whether the server recovers from divergence. If not, divergence is an error."""
     has_tally: bool = False

@@ -4,8 +4,7 @@ from importlib.util import find_spec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.scenario.imports import import_object
-from orbital_rebalancer.training.global_random import bind_random_states
+from orbital_rebalancer.training.global_random import bind_random_states, import_seeded_object
 from orbital_rebalancer.training.mlp import DenseEncoder
 from orbital_rebalancer.training.model import Model
 from orbital_rebalancer.training.network import Encoder, Network
@@ -32,5 +31,5 @@ def build_model(name: str, spec: TileSpec, batch_size: int, is_legacy: bool = Fa
         )
     from orbital_rebalancer.training.pytorch.model import TorchModel
 
-    factory = import_object(PYTORCH_FACTORIES.get(name, name), "training.model")
+    factory = import_seeded_object(PYTORCH_FACTORIES.get(name, name), "training.model")
     return TorchModel(name, bind_random_states(factory), spec, is_legacy)

@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
+from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm
 from orbital_rebalancer.training.algorithms.registry import (
     ALGORITHMS,
     WHITENING_SETTINGS,
@@ -63,17 +64,25 @@ def build_recipe(
     values |= {**load_algorithm(algorithm).defaults, **settings}
     if training.update_bits == EXACT_BITS:
         values["broadcast_bits"] = FLOAT_BITS
+    if isinstance(values.get("logit_adjustment"), bool):
+        values["logit_adjustment"] = float(values["logit_adjustment"])
+    default_whitening = values.pop("whitening", None)
+    whitening = default_whitening if training.whitening is None else training.whitening
     adjustment_weight = values.get("logit_adjustment") or 1.0
     for name in Recipe.__struct_fields__:
         if getattr(training, name, None) not in (None, "auto"):
             values[name] = getattr(training, name)
     if training.logit_adjustment is not None:
         values["logit_adjustment"] = adjustment_weight * training.logit_adjustment
-    if training.whitening:
+    if whitening:
         values = WHITENING_SETTINGS | values
-    elif training.whitening is not None:
+    elif whitening is not None:
         values |= dict.fromkeys(WHITENING_SETTINGS, 0.0)
     values["has_tally"] = any(map(values.get, TALLY_FIELDS))
+    values["has_exact_overflow"] = algorithm not in ALGORITHMS and (
+        load_algorithm(algorithm).client.get_statistic_shapes
+        is not ClientAlgorithm.get_statistic_shapes
+    )
     try:
         recipe = msgspec.convert(values | {"algorithm": algorithm}, Recipe)
     except msgspec.ValidationError as error:

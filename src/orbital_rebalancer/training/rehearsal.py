@@ -10,6 +10,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
+from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
 from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
@@ -21,7 +22,7 @@ from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.export import read_model, save_model
 from orbital_rebalancer.training.network import Network
-from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.packing import add_updates, compute_checksum
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import (
@@ -127,9 +128,21 @@ def _run_round(
 ) -> Float32Array:
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(scenario.seed))
     timeout_s, is_custom = scenario.cluster.stall_timeout_s, is_import_path(recipe.algorithm)
-    for _ in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
+    is_shared = is_custom and not (isinstance(trainer.model, Network) or is_resuming())
+
+    def compute_sum() -> PackedUpdate:
         with limit_call(f"local training with {recipe.algorithm!r}", timeout_s):
-            update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
+            return _compute_update_sum(trainer, state, recipe, tiles, labels)
+
+    for round_index in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
+        checksum = compute_checksum(update_sum := compute_sum())
+        # TorchScript's rounding may change during the first round.
+        if is_shared and round_index and compute_checksum(compute_sum()) != checksum:
+            raise InputError(
+                f"training.algorithm = {recipe.algorithm!r}: two calls of train with equal tasks "
+                "returned different updates. With a PyTorch model, satellites share the client "
+                "and its module. Keep state in task.state, and draw from np.random or random."
+            )
         name = f"the server's step of {recipe.algorithm!r}"
         with limit_call(name, timeout_s) if is_custom else nullcontext():
             state = apply_update(layout, state, recipe, update_sum).state

@@ -27,7 +27,7 @@ from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_alg
 from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
-from orbital_rebalancer.training.global_random import seed_python_and_numpy
+from orbital_rebalancer.training.global_random import fork_random_states, seed_python_and_numpy
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.model_codec import (
@@ -105,7 +105,8 @@ class RoundComponents(NamedTuple):
 @lru_cache(maxsize=64)
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     algorithm = load_algorithm(recipe.algorithm)
-    client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
+    with fork_random_states(b"constructor"):
+        client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
     if recipe.algorithm not in ALGORITHMS:
         client = MeteredClient(layout, client.recipe, client)
     is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and any(
@@ -131,6 +132,7 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
         recipe.update_bits,
         get_factor_shapes(layout, client.recipe),
         recipe.sketches_factors,
+        recipe.has_exact_overflow,
     )
     broadcast_codec = BroadcastCodec(
         model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names

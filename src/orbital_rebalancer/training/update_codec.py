@@ -48,6 +48,8 @@ SAMPLE_NOISE_RATIO = 3.0
 FACTOR_HEADROOM_RATIO = 0.5
 """Without sketches_factors, a factor needs resolution more than range."""
 INITIAL_FACTOR_RANGE = 32
+MAX_EXACT_OVERFLOW_SIZE = 256
+"""The most elements of a statistic to which Recipe.has_exact_overflow applies, at 8 bytes each."""
 MAX_RANGE_DECAY = 0.9
 RANGE_RAMP_ROUNDS = 4
 """The initial ranges are a guess, so ranges may shrink faster in the first rounds."""
@@ -171,6 +173,7 @@ class StochasticCodec:
         bits: int,
         factor_names: Collection[str] = (),
         sketches_factors: bool = True,
+        has_exact_overflow: bool = False,
     ) -> None:
         self._layout, self._statistic_shapes, self._bits = layout, statistic_shapes, bits
         shapes = [part.shape for part in layout.trainable] + list(statistic_shapes.values())
@@ -183,6 +186,10 @@ class StochasticCodec:
         self._max_level = 2 ** (bits - 1) - 1
         self._float_type: Any = np.float32 if bits <= 16 else np.float64
         bucket_counts = np.where(self._is_scaled, 0, -(-sizes // ELEMENTS_PER_BUCKET))
+        if has_exact_overflow:
+            is_exact = ~self._is_factor & (sizes <= MAX_EXACT_OVERFLOW_SIZE)
+            is_exact[: len(layout.trainable)] = False
+            bucket_counts = np.where(is_exact, sizes, bucket_counts)
         buffer_size = sum(part.size for part in layout.buffers)
         counts = [2, 1, 2 * len(sizes), buffer_size, PEAK_WORD_COUNT * len(sizes), *bucket_counts]
         self._exact_boundaries = np.cumsum(counts)[:-1]
@@ -319,7 +326,10 @@ def build_update_codec(
     bits: int,
     factor_names: Collection[str] = (),
     sketches_factors: bool = True,
+    has_exact_overflow: bool = False,
 ) -> UpdateCodec:
     if bits == EXACT_BITS:
         return FixedPointCodec(layout, statistic_shapes)
-    return StochasticCodec(layout, statistic_shapes, bits, factor_names, sketches_factors)
+    return StochasticCodec(
+        layout, statistic_shapes, bits, factor_names, sketches_factors, has_exact_overflow
+    )

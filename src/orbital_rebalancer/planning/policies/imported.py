@@ -8,15 +8,17 @@ import numpy as np
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.planning.demand import Demand, Policy, PolicyContext
-from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
+from orbital_rebalancer.scenario.imports import translate_user_errors
+from orbital_rebalancer.training.global_random import fork_random_states, import_seeded_object
 
 
 def import_policy(import_path: str) -> Policy:
     """Load a function, or an object or class with compute_demand, and validate its demands."""
     prefix = f"planner.policy = {import_path!r}"
-    loaded = import_object(import_path, "planner.policy")
+    loaded = import_seeded_object(import_path, "planner.policy")
     try:
-        instance = loaded() if inspect.isclass(loaded) else loaded
+        with fork_random_states(b"policy"):
+            instance = loaded() if inspect.isclass(loaded) else loaded
         policy: Any = getattr(instance, "compute_demand", instance)
         inspect.signature(policy).bind(None)
     except TypeError as error:
@@ -27,7 +29,12 @@ def import_policy(import_path: str) -> Policy:
 
     def compute_demand(context: PolicyContext) -> Demand:
         timeout_s = context.scenario.cluster.stall_timeout_s
-        with limit_call(prefix, timeout_s), translate_user_errors(prefix):
+        entropy = f"{context.scenario.seed} {float(context.time_s)}".encode()
+        with (
+            fork_random_states(entropy),
+            limit_call(prefix, timeout_s),
+            translate_user_errors(prefix),
+        ):
             demand = policy(context)
         if not isinstance(demand, Demand):
             raise InputError(f"{prefix}: returned {type(demand).__name__}, expected Demand.")

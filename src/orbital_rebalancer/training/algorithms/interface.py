@@ -61,7 +61,10 @@ class LocalTask:
     def compute_gradient(
         self, batch: IntArray, observe: LayerObserver | None = None
     ) -> Float32Array:
-        """Return the batch's mean gradient at model.parameters, valid until the next call."""
+        """Return the batch's mean gradient at model.parameters.
+
+        For a built-in algorithm, the array is valid only until the next call.
+        """
         if self.observe is not None:
             observe, self.observe = partial(_call_observers, (self.observe, observe)), None
         gradient = self.model.compute_gradient(

@@ -26,7 +26,7 @@ class MeteredModel:
     """Delegates to a Model. Tiles are identified by their pixels, and altered ones are counted.
 
     parameters is an ordinary array, which the client may modify, replace or keep. The model's own
-    vector receives a copy of it before each use.
+    vector receives a copy of it before each use. In training, the buffers change only by passes.
     """
 
     def __init__(self, model: Model, tiles: ByteArray, algorithm_name: str) -> None:
@@ -35,6 +35,8 @@ class MeteredModel:
         self._remaining_count = len(tiles)
         self.forward_count = 0
         self.parameters = model.parameters.copy()
+        self._trained_buffers = self._copy_buffers()
+        self.gradient_count, self.loss_sum = 0, 0.0
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._model, name)
@@ -49,6 +51,18 @@ class MeteredModel:
             )
         self._model.parameters[:] = self.parameters
 
+    def write_training_parameters(self) -> None:
+        """Call write_parameters, but keep the buffers of the last gradient's pass."""
+        self.write_parameters()
+        self._write_buffers(self._model.parameters)
+
+    def _copy_buffers(self) -> list[Float32Array]:
+        return [buffer.read(self._model.parameters).copy() for buffer in self._model.layout.buffers]
+
+    def _write_buffers(self, parameters: Float32Array) -> None:
+        for buffer, values in zip(self._model.layout.buffers, self._trained_buffers, strict=True):
+            buffer.write(parameters, values)
+
     def export_tensors(self) -> Tensors:
         self.write_parameters()
         return self._model.export_tensors()
@@ -61,7 +75,7 @@ class MeteredModel:
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         self.forward_count += len(tiles)
         self.write_parameters()
-        return self._model.compute_logits(tiles)
+        return self._model.compute_logits(tiles).copy()
 
     def compute_gradient(self, tiles: ByteArray, *arguments: Any, **keywords: Any) -> Float32Array:
         hashes = [value for value in _hash_tiles(tiles, self.spec) if value in self._unused_counts]
@@ -73,11 +87,13 @@ class MeteredModel:
                 "one tile in a round, but a round counts each tile at most once (P3). Make one "
                 "pass over task.order. For more local steps, raise training.samples_per_round."
             )
-        self.write_parameters()
+        self.write_training_parameters()
         gradient = self._model.compute_gradient(tiles, *arguments, **keywords)
-        for buffer in self._model.layout.buffers:
-            buffer.write(self.parameters, buffer.read(self._model.parameters))
-        return gradient
+        self._trained_buffers = self._copy_buffers()
+        self._write_buffers(self.parameters)
+        self.gradient_count += len(tiles)
+        self.loss_sum += self._model.loss * len(tiles)
+        return gradient.copy()  # The model reuses its array.
 
 
 def _copy_tensors(tensors: Tensors) -> Tensors:
@@ -126,7 +142,9 @@ class MeteredClient(ClientAlgorithm):
         task.start_parameters = task.start_parameters.copy()
         task.server_vectors = _copy_tensors(task.server_vectors)
         change = self.inner.train(task)
-        meter.write_parameters()
+        meter.write_training_parameters()
+        if meter.gradient_count:  # The round divides by sample_count, which includes unused tiles.
+            task.loss_sum = meter.loss_sum * (sample_count / meter.gradient_count)
         # The state may hold views of the model's buffers, such as a gradient, which are reused.
         task.model, task.state = model, _copy_tensors(task.state)
         sample_flops, round_flops = self.count_flops()

@@ -1,7 +1,6 @@
 """The algorithms by name, with their tuned settings (journal/training-algorithms.md)."""
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.scenario.imports import import_object
 from orbital_rebalancer.training.algorithms.fedadam import ServerAdam
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd, ServerMomentum
 from orbital_rebalancer.training.algorithms.fedprox import ProximalSgd
@@ -13,6 +12,7 @@ from orbital_rebalancer.training.algorithms.local_muon import LocalMuon
 from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, ScaffoldServer
 from orbital_rebalancer.training.algorithms.shampoo import ServerShampoo
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
+from orbital_rebalancer.training.global_random import import_seeded_object
 
 WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45}
 """What training.whitening turns on or off."""
@@ -181,7 +181,7 @@ def load_algorithm(name: str) -> Algorithm:
     """Return a built-in algorithm, or import package.module:name."""
     if name in ALGORITHMS:
         return ALGORITHMS[name]
-    algorithm = import_object(name, "training.algorithm")
+    algorithm = import_seeded_object(name, "training.algorithm")
     if not isinstance(algorithm, Algorithm):
         raise InputError(
             f"training.algorithm = {name!r}: expected an Algorithm, got {type(algorithm).__name__}."
