@@ -45,5 +45,7 @@ one of the 256 levels. Decibels are accepted.
 None of 180 sources in one unit is, including water in the near infrared. It costs one sort of a few thousand values per image.
 
 **Still open.** Other mixes, such as a class in another unit whose values were resampled, and lie on no grid. Such a source has the bytes of a valid one with a dark class, so no rule can refuse only the former.
+Linear radar backscatter is such a valid source: calm water near -30 dB and cities near +10 dB are 10,000 times apart, with continuous values and the same
+relative speckle. Neither the ratio, nor the distribution's shape, nor the noise separates it from the expected failure's source.
 
 **Test.** `tests/datasets/test_mixed_units.py`. The open case is an expected failure in `tests/known_issues/test_inputs.py`.
