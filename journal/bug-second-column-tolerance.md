@@ -18,3 +18,6 @@ They now tolerate four such roundings, which is 0.02 s after one day (`test_seco
 
 **`light_s = 0` beside 250 ms** still counted as rounded to an integer. A zero now has the finest resolution of its column, and a column with only `0` or `0.0` is exact
 (`test_zero_has_the_resolution_of_its_column`). Taking every zero as exact would refuse a rounded column, in which pandas prints 0.00 as `0.0`.
+
+**A second regression.** The test for a printed float32 counted an exponent's characters as digits, and so refused `5.43212e+06` ms beside 5432.117 s. The independent test of the fixes found it.
+Only the mantissa counts now (`test_second_time_column_with_an_exponent_is_accepted`).

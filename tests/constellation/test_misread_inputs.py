@@ -395,3 +395,8 @@ def test_zero_has_the_resolution_of_its_column(zero, other_cells, accepted_ms):
     assert read_contacts_csv(write_text(f"{text}{accepted_ms}\n")).light_times_s[1] == 0
     with pytest.raises(InputError, match=r"row 3: light_s .*states another value, '250'"):
         read_contacts_csv(write_text(f"{text}250\n"))
+
+
+def test_second_time_column_with_an_exponent_is_accepted():
+    text = f"{HEADER},Stop time (ms)\ngs0,A,0,5432.117,1e9,5.43212e+06\n"
+    assert read_contacts_csv(write_text(text)).ends_s.tolist() == [5432.117]

@@ -51,7 +51,8 @@ def compute_resolution(text: str, decimal_mark: str) -> float:
     A float32 that was printed as a float64, as in 6.670000076293945, has the decimals of 6.67.
     """
     number = text.translate(_TRANSLATIONS[decimal_mark]).removesuffix(".0")
-    if len(number.replace(".", "").strip("-0")) > _MAX_FLOAT32_DIGIT_COUNT:
+    digits = number.lower().partition("e")[0].replace(".", "").strip("+-0")
+    if len(digits) > _MAX_FLOAT32_DIGIT_COUNT:
         with np.errstate(over="ignore"):
             rounded = np.float32(number)
         if math.isclose(rounded, float(number), rel_tol=1e-14):
