@@ -34,3 +34,7 @@ The reason at the horizon then names the budget.
 **Limit, from reading the code.** A notice is also charged for framing that it may not use, which the forecast omits.
 
 **Test.** `tests/protocol/orbit/test_notice_budget.py`.
+
+**A regression of that fix,** found by the independent test of the fixes. Only the next notice was priced, so one slow pass of 45 s released the whole budget, and the leader's loss then ended a job
+that had reached its target before. Notices after doubling delays, up to `training.max_contact_wait_s`, are now priced too. That costs up to eight more route searches, only if the next notice is unaffordable.
+A longer slow period still releases the budget, since the leader would otherwise idle. The test is `test_brief_slow_uplink_does_not_release_the_whole_budget`.

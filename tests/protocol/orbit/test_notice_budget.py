@@ -101,3 +101,11 @@ def test_reason_at_the_horizon_names_a_budget_that_covers_no_probe(tmp_path):
     fault_row = "85,crash,sat0,9000"
     summary = run_scenario(tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1, target_accuracy=0.9)
     assert "training.energy_budget_wh = 1 covers no further notice to sat0" in summary["reason"]
+
+
+def test_brief_slow_uplink_does_not_release_the_whole_budget(tmp_path):
+    passes = "gs0,sat{},0,15,1e6", "gs1,sat{},15,60,300", "gs0,sat{},100,50000,1e6"
+    rows = [f"{row.format(index)},1e9,0" for row in passes for index in range(4)]
+    fault_row = "40,wipe_disk,leader,1"
+    summary = run_scenario(tmp_path, rows, fault_row, budget_wh=1, target_accuracy=0.4)
+    assert summary["reached_target"]

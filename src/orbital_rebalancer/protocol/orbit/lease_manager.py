@@ -495,14 +495,25 @@ class LeaseManager:
     def _is_last_notice(
         self, notice: Notice, notice_wh: float, heartbeat_s: float
     ) -> Effects[bool]:
-        """Whether the answer to a heartbeat that arrives at heartbeat_s lacks a route or energy."""
+        """Whether the answer to a heartbeat that arrives at heartbeat_s lacks a route or energy.
+
+        So must the answers after doubling delays up to the contact wait, since a slow pass may end.
+        """
         if not self._ledger.can_afford_next_notice(notice_wh):
             return True
         if heartbeat_s == math.inf:
             return False
         request = self._courier.build_request(self._state.leader, notice, self._log.committed)
-        routing = yield from self._courier.route_request(replace(request, ready_s=heartbeat_s))
-        return not (routing.routes and self._ledger.can_afford_next_notice(routing.energy_wh))
+        max_delay_s = min(self._training.contact_wait_s, self._training.horizon_s - heartbeat_s)
+        delay_s = 0.0
+        while True:
+            request = replace(request, ready_s=heartbeat_s + delay_s)
+            routing = yield from self._courier.route_request(request)
+            if routing.routes and self._ledger.can_afford_next_notice(routing.energy_wh):
+                return False
+            delay_s = 2 * delay_s or HEARTBEAT_SLACK_S
+            if not routing.routes or delay_s > max_delay_s:
+                return True
 
     def _resend_notice(self) -> Effects[None]:
         """Post unsent_notice unchanged, if its debit covers the route. A new one may be longer."""
