@@ -101,6 +101,10 @@ def forecast_run(
     final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
     progresses = np.maximum.accumulate([state.progress.progress for state in states])
 
+    def get_overhead_s(snapshot: PlannerInput) -> float:
+        """The ground's own epochs include ground.round_overhead_s."""
+        return 0.0 if snapshot.leader is None else scenario.ground.round_overhead_s
+
     def predict_end(progress: float) -> tuple[float, Outcome]:
         """Return when a model with that progress is on the ground, and the unscheduled part."""
         if (index := int(progresses.searchsorted(progress))) < len(snapshots):
@@ -108,7 +112,8 @@ def forecast_run(
             time_s = float(np.interp(progress, progresses, times_s))
             ground, bits = world.satellite_count, count_final_bits(scenario)
             arrival_s = estimate_arrival(world, snapshots[index], ground, bits)
-            return time_s + (arrival_s - times_s[index]), Outcome(0.0)
+            commit_s = arrival_s + get_overhead_s(snapshots[index])
+            return time_s + (commit_s - times_s[index]), Outcome(0.0)
         if stop_reason:
             return math.inf, Outcome(0.0)
         state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
@@ -117,7 +122,7 @@ def forecast_run(
             # Only the path search follows the tiles that travel with the leader.
             job_s = state.path.finish_s - schedules[0].deadline_s
             outcome = outcome._replace(time_s=max(progress * job_s - final.time_s, 0))
-        return final.time_s + outcome.time_s, outcome
+        return final.time_s + outcome.time_s + get_overhead_s(final), outcome
 
     predictor = planner.strategy.get_option(states[-1].decision.action).predictor
     _, low, high = estimate_remaining_progress(predictor, ProgressState())

@@ -13,6 +13,7 @@ from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.budget_ledger import BudgetLedger, LeaseAccount
 from orbital_rebalancer.protocol.orbit.bundles import (
+    Bundle,
     Grant,
     HandoverFailure,
     Heartbeat,
@@ -83,6 +84,8 @@ class LeaseState(msgspec.Struct):
     """Whether the debit of the last notice or probe to leader has failed."""
     unsent_notice: tuple[Notice, float] | None = None
     """A notice to leader that has reached no satellite, and the energy that is debited for it."""
+    evaluations: list[tuple[float, str, tuple[int, ...]]] = []
+    """In arrival order, (arrival, bundle, keepers) of the reports that _get_delay_s holds up."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -102,7 +105,7 @@ class LeaseManager:
         )
         self._courier = Courier(config, self._ground, self._state.mailbox, parts)
         self._reports: dict[str, Report] = {
-            name: _REPORT_DECODER.decode(parts[name]) for name, _ in self._state.waiting
+            name: _REPORT_DECODER.decode(parts[name]) for name in self._list_report_names()
         }
         accounts, lease = self._state.accounts, log.committed.lease
         is_unlimited = accounts is None or (
@@ -117,6 +120,33 @@ class LeaseManager:
     def is_leased(self) -> bool:
         return self._log.committed.lease_holder is not None
 
+    @property
+    def _is_evaluating(self) -> bool:
+        """Whether a report in LeaseState.evaluations may still be committed."""
+        is_ending = self._log.stopping.has_result or self._state.is_returned
+        return bool(self._state.evaluations) and self.is_leased and not is_ending
+
+    def _get_reports_end_s(self) -> float:
+        """Return the time from which no further report can be committed."""
+        return math.inf if self._is_evaluating else self._config.downlink_end_s
+
+    def _get_delay_s(self, report: Report) -> float:
+        """Return ground.round_overhead_s if the commit of report may reach the target, or else 0.
+
+        Evaluations overlap, so only the last delays the target. A delayed report enters the log.
+        """
+        successors = (self._reports[name] for name, _ in self._state.waiting)
+        may_reach_target = self._log.stopping.is_target_imminent or any(
+            slice_entries(other.parent_hash, other.entries, report.head_hash)
+            for other in successors
+        )
+        overhead_s = self._config.scenario.ground.round_overhead_s
+        return overhead_s if report.tensors and may_reach_target else 0.0
+
+    def _list_report_names(self) -> list[str]:
+        state = self._state
+        return [name for name, _ in state.waiting] + [name for _, name, _ in state.evaluations]
+
     def is_suspended(self, time_s: float, ground_recovery_s: float) -> bool:
         """Whether the job ends with the lease open.
 
@@ -124,7 +154,7 @@ class LeaseManager:
         """
         is_ending = self._log.stopping.has_result or self._state.is_returned
         horizon_s = self._training.horizon_s
-        has_passed = horizon_s <= min(time_s, self._config.downlink_end_s)
+        has_passed = horizon_s <= min(time_s, self._get_reports_end_s())
         return self.is_leased and has_passed and (not is_ending or ground_recovery_s > horizon_s)
 
     def find_stop(self) -> Stop | None:
@@ -151,8 +181,11 @@ class LeaseManager:
         )
 
     def _get_due_s(self) -> float:
-        """Return when to send a probe, or to end the lease."""
+        """Return when to commit a report, to send a probe, or to end the lease."""
         state = self._state
+        if self._is_evaluating:
+            arrival_s, name, _ = state.evaluations[0]
+            return max(arrival_s + self._get_delay_s(self._reports[name]), self.min_end_s)
         is_ending = state.is_stopping or state.is_returned or state.is_probed
         return max(state.due_s, self.min_end_s) if is_ending else state.due_s
 
@@ -160,7 +193,7 @@ class LeaseManager:
         state, committed = self._state, self._log.committed
         time_s, due_s = max(state.mailbox.clock_s, committed.time_s), math.inf
         if self.is_leased:
-            due_s = min(self._get_due_s(), self._training.horizon_s, self._config.downlink_end_s)
+            due_s = min(self._get_due_s(), self._training.horizon_s, self._get_reports_end_s())
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
         elif not state.is_stopping and (former_leaders := self._list_former_leaders()):
@@ -236,7 +269,22 @@ class LeaseManager:
             self._state.unsent_notice = notice, parcel.energy_wh
 
     def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
+        """No report overtakes a delayed one."""
         state, bundle = self._state, join_fragments(fragments)
+        is_open = self.is_leased and not (state.is_stopping or state.is_returned)
+        is_open &= bundle.lease == self._log.committed.lease
+        if (
+            isinstance(bundle, Report)
+            and is_open
+            and (state.evaluations or self._get_delay_s(bundle))
+        ):
+            self._reports[name] = bundle
+            state.evaluations.append((self._courier.time_s, name, keepers))
+        else:
+            self._handle_bundle(name, bundle, keepers)
+
+    def _handle_bundle(self, name: str, bundle: Bundle, keepers: tuple[int, ...]) -> None:
+        state = self._state
         if isinstance(bundle, HandoverFailure):
             self._ledger.cancel_lease(bundle.lease)
             return
@@ -343,7 +391,7 @@ class LeaseManager:
             if (digest := self._reports[waiting[0]].head_hash) not in digests
             and digest not in log.digests
         ]
-        self._reports = {name: self._reports[name] for name, _ in state.waiting}
+        self._reports = {name: self._reports[name] for name in self._list_report_names()}
         saved = log.journal.ground_parts
         parts = {name: saved.get(name) or encode(report) for name, report in self._reports.items()}
         parts |= self._courier.data | {"lease": encode(state)}
@@ -370,7 +418,7 @@ class LeaseManager:
         if self.is_leased and time_s >= self._training.horizon_s:
             return (yield from self._append_lease(None, time_s, "the horizon has passed"))
         is_ending = state.is_returned or self._find_extension()
-        if self.is_leased and time_s >= self._config.downlink_end_s and not is_ending:
+        if self.is_leased and time_s >= self._get_reports_end_s() and not is_ending:
             return (yield from self._append_lease(None, time_s, "no report can arrive any more"))
         if self.is_leased and state.number != self._log.committed.lease:
             yield from self._send_grant()
@@ -380,6 +428,10 @@ class LeaseManager:
                 state.unanswered = sorted({*state.unanswered, state.leader})
                 state.due_s = time_s + self._training.contact_wait_s
         elif self.is_leased and time_s >= self._get_due_s() and not self._find_extension():
+            if self._is_evaluating:
+                _, name, keepers = state.evaluations.pop(0)
+                self._handle_bundle(name, self._reports[name], keepers)
+                return (yield from self._save_state())
             if state.is_stopping or state.is_returned or state.is_probed:
                 return (yield from self._end_lease())
             yield from self._send_probe()

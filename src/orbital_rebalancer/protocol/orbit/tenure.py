@@ -34,7 +34,7 @@ from orbital_rebalancer.records.tensor_files import encode_tensors
 
 MAX_REPEATED_SHARE = 0.1
 RESEND_DELAY_S = 5.0
-"""A report counts as lost if the ground lacks it this long after its planned arrival."""
+"""A report counts as lost if the ground lacks it this long after its planned commit."""
 MIN_TAKEOVER_DELAY_S = 1.5
 TAKEOVER_LATENCY_FACTOR = 3
 """A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
@@ -90,6 +90,7 @@ class LeaderOutbox:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
         self.allowance = Allowance(config, courier, replica, tenure)
+        self._resend_delay_s = config.scenario.ground.round_overhead_s + RESEND_DELAY_S
 
     def measure_checkpoint(self) -> Effects[None]:
         """Route a checkpoint without sending it, if a budget needs its cost before the first."""
@@ -225,7 +226,7 @@ class LeaderOutbox:
         downlink, notice = self._tenure.downlink, self._replica.notice
         digests = {digest for digest, _ in self._replica.tail}
         in_flight = [report for report in downlink.in_flight if report[0] in digests]
-        is_overdue = in_flight and in_flight[0][1] + RESEND_DELAY_S < notice.time_s
+        is_overdue = in_flight and in_flight[0][1] + self._resend_delay_s < notice.time_s
         if is_overdue and notice.time_s < notice.reassembly_deadline_s and not is_all:
             downlink.pause_end_s = math.inf
         elif is_all or is_overdue:
