@@ -114,9 +114,15 @@ def write_contact_plan(
     """Write the scenario's contact plan as CSV, ION or HDTN."""
     if output.is_file() and output.stat().st_size:
         raise InputError(f"{output} exists, and is never overwritten.")
-    if until_s is not None:
-        assignments = [*(assignments or ()), f"training.horizon_s={until_s}"]
-    scenario = resolve_scenario(scenario_path, variants, assignments)
+    horizon_assignments = [] if until_s is None else [f"training.horizon_s={until_s}"]
+    scenario = resolve_scenario(
+        scenario_path, variants, [*(assignments or ()), *horizon_assignments]
+    )
+    end_s = scenario.training.horizon_s
+    if horizon_assignments and scenario.constellation.elements:
+        # A run omits the satellites that decay within its own horizon.
+        original = resolve_scenario(scenario_path, variants, assignments)
+        scenario = original if original.training.horizon_s > end_s else scenario
 
     from orbital_rebalancer.constellation.contact_table import get_contact_format
     from orbital_rebalancer.constellation.export import export_contacts
@@ -127,7 +133,7 @@ def write_contact_plan(
     world = build_world(scenario)
     format_name = file_format or get_contact_format(output)
     with write_output(output) as temporary_path, enter_stage("Computing and writing the contacts"):
-        result = export_contacts(world, temporary_path, format_name, scenario.training.horizon_s)
+        result = export_contacts(world, temporary_path, format_name, end_s)
     notices = [*world.notices, *result.notices]
     for notice in notices:
         print_message(f"Notice: {notice}")

@@ -7,6 +7,7 @@ or sharded grid finds the finished cells, and never reuses one whose inputs have
 import os
 import re
 import shutil
+import sys
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
@@ -294,4 +295,5 @@ def _collect_result(worker: Worker, result: CellResult, may_repeat: bool) -> Cel
             shutil.rmtree(RunDirectory(result.directory).satellites, ignore_errors=True)
             (result.directory / ERROR_FILE).write_bytes(os.fsencode(str(error)))
         return CellResult(result.cell, result.directory, "failed", {"reason": reason})
+    sys.stderr.write(worker.read_log())
     return read_cell_result(result.cell, result.directory)

@@ -1,6 +1,7 @@
 """Validates a grid's settings before any run, and chooses how many run at once."""
 
 import itertools
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -54,6 +55,19 @@ def find_infeasibility(scenario: Scenario, directory: Path, error: Exception) ->
     return str(error) if report.get("reason") == str(error) else None
 
 
+def _print_notices(cells: Sequence[tuple[Labels, Scenario]], reports: dict[int, Report]) -> None:
+    """Print each distinct notice once, with its settings unless all valid settings have it."""
+    valid_settings, settings_by_notice = set(), dict[str, dict[str, None]]()
+    for index, report in sorted(reports.items()):
+        if report["valid"]:
+            valid_settings.add(setting := _format_setting(cells[index][0]))
+            for notice in report["notices"]:
+                settings_by_notice.setdefault(notice, {})[setting] = None
+    for notice, settings in settings_by_notice.items():
+        scope = "" if settings.keys() == valid_settings else f" ({'; '.join(settings)})"
+        print(f"Notice{scope}: {notice}", file=sys.stderr, flush=True)
+
+
 def validate_cells(
     cells: Sequence[tuple[Labels, Scenario]], are_pending: Sequence[bool], directory: Path
 ) -> tuple[list[str | None], int]:
@@ -92,6 +106,7 @@ def validate_cells(
         )
         if reason := report.get("shortfall") or (is_refused and report.get("reason")):
             raise InputError(f"{format_labels(labels)}: {reason}")
+    _print_notices(cells, reports)
     available = measure_available_resources(directory)
     fitting_counts = [
         getattr(available, name) / report[f"estimated_{name}"]

@@ -76,7 +76,10 @@ def _execute_task(task: Task) -> Any:
         case "plan_and_save":
             return build_plan_report(load_inputs(task.scenarios[0]), path)
         case "run":
-            return run_scenario(prepare_run(task.scenarios[0], path), path)
+            inputs = prepare_run(task.scenarios[0], path)
+            for notice in inputs.notices:
+                print(f"Notice: {notice}", file=sys.stderr, flush=True)
+            return run_scenario(inputs, path)
         case "resume":
             return resume_run(path, **task.options)
         case "check":
