@@ -171,3 +171,18 @@ def test_sidecar_nodata_refers_to_stored_samples(tmp_path, driver, nodata, optio
     assert np.array_equal(read_image(path).is_missing, expected)
     with select_readers(is_legacy=False, predates_format_6=True):
         assert not read_image(path).is_missing.any()
+
+
+@pytest.mark.parametrize(("tag_nodata", "bands"), [(0, [1, 2, 3]), (None, [1]), (0, [2])])
+def test_sidecar_nodata_replaces_the_tag_in_its_own_bands(tmp_path, tag_nodata, bands):
+    options = {"dtype": "uint16", "nodata": tag_nodata}
+    with rasterio.open(path := tmp_path / "a.tif", "w", "GTiff", 8, 8, 3, **options) as file:
+        file.write(np.arange(192, dtype=np.uint16).reshape(3, 8, 8) % 16)
+    element = '<PAMRasterBand band="{}"><NoDataValue>7</NoDataValue></PAMRasterBand>'
+    text = f"<PAMDataset>{''.join(map(element.format, bands))}</PAMDataset>"
+    (tmp_path / "a.tif.aux.xml").write_text(text)
+    with rasterio.open(path) as file:
+        expected = file.read_masks().transpose(1, 2, 0) == 0
+    assert np.array_equal(read_image(path).is_missing, expected)
+    with select_readers(is_legacy=False, predates_format_7=True):
+        assert read_image(path).is_missing.sum() > expected.sum()

@@ -12,6 +12,7 @@ class _Selection(NamedTuple):
     ignores_orientation: bool = False
     has_legacy_geometry: bool = False
     predates_format_6: bool = False
+    predates_format_7: bool = False
 
 
 _DEFAULT_SELECTION = _Selection()
@@ -43,6 +44,11 @@ def predates_format_6() -> bool:
     return is_legacy_reading() or _SELECTION.get().predates_format_6
 
 
+def predates_format_7() -> bool:
+    """Whether a sidecar's no-data value and KVN comments are read as before format version 7."""
+    return predates_format_6() or _SELECTION.get().predates_format_7
+
+
 @contextmanager
 def select_readers(
     is_legacy: bool,
@@ -50,11 +56,17 @@ def select_readers(
     ignores_orientation: bool = False,
     has_legacy_geometry: bool = False,
     predates_format_6: bool = False,
+    predates_format_7: bool = False,
 ) -> Iterator[None]:
     """Set the results of the functions above in this thread, and in processes that it forks."""
     token = _SELECTION.set(
         _Selection(
-            is_legacy, has_started, ignores_orientation, has_legacy_geometry, predates_format_6
+            is_legacy,
+            has_started,
+            ignores_orientation,
+            has_legacy_geometry,
+            predates_format_6,
+            predates_format_7,
         )
     )
     try:

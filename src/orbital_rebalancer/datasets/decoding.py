@@ -5,7 +5,7 @@ import os
 import re
 import struct
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -18,6 +18,7 @@ from orbital_rebalancer.base.legacy_readers import (
     is_legacy_reading,
     is_orientation_ignored,
     predates_format_6,
+    predates_format_7,
 )
 from orbital_rebalancer.datasets.jpeg import (
     JPEG_SIGNATURE,
@@ -74,26 +75,39 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     if len(nodata_texts := set(_SIDECAR_NODATA.findall(sidecar))) > 1:
         raise ValueError("its .aux.xml file has several no-data values; expected one")
     sidecar_nodata = nodata_texts.pop().decode() if nodata_texts else None
-    image = decode_image(content, sidecar_nodata)
-    is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     metadata = "" if is_legacy_reading() else sidecar.decode(errors="replace")
+    sidecar_bands = [
+        int(number) - 1
+        for number, body in _SIDECAR_BAND.findall(metadata)
+        if "<NoDataValue" in body and not predates_format_7()
+    ]
+    image = decode_image(content, sidecar_nodata, sidecar_bands)
+    is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     if items := _list_sidecar_scaling(metadata):
         image = image._replace(scaling=items)
     indices, image = image.palette_indices, image._replace(palette_indices=None)
     samples = image.pixels if indices is None or predates_format_6() else indices
     is_missing = is_missing | _match_nodata_values(samples, metadata)
     if sidecar_nodata:
-        is_missing = is_missing | _match_nodata(samples, sidecar_nodata)
+        is_nodata = _match_nodata(samples, sidecar_nodata)
+        if sidecar_bands:
+            is_nodata &= np.isin(np.arange(samples.shape[2]), sidecar_bands)
+        is_missing = is_missing | is_nodata
     if mask_content := read_file(".msk"):
         is_missing = is_missing | (decode_image(mask_content).pixels == 0)
     orientation = 1 if is_orientation_ignored() else image.orientation
     return apply_orientation(image._replace(is_missing=is_missing, orientation=orientation))
 
 
-def decode_image(content: bytes, sidecar_nodata: str | None = None) -> SourceImage:
-    """Decode an image file. Palettes and other color spaces become RGB."""
+def decode_image(
+    content: bytes, sidecar_nodata: str | None = None, sidecar_bands: Sequence[int] = ()
+) -> SourceImage:
+    """Decode an image file. Palettes and other color spaces become RGB.
+
+    In sidecar_bands, sidecar_nodata replaces a TIFF file's own no-data value.
+    """
     if content.startswith(_TIFF_SIGNATURES):
-        return _decode_tiff(content, sidecar_nodata)
+        return _decode_tiff(content, sidecar_nodata, sidecar_bands)
     if content.startswith(_JPEG_2000_SIGNATURES):
         return _decode_jpeg_2000(content)
     if content.startswith(np.lib.format.MAGIC_PREFIX):
@@ -209,7 +223,9 @@ def _decode_npy(content: bytes) -> SourceImage:
     return SourceImage(pixels)
 
 
-def _decode_tiff(content: bytes, sidecar_nodata: str | None) -> SourceImage:
+def _decode_tiff(
+    content: bytes, sidecar_nodata: str | None, sidecar_bands: Sequence[int]
+) -> SourceImage:
     import tifffile
     from tifffile import COMPRESSION, EXTRASAMPLE, PHOTOMETRIC
 
@@ -236,11 +252,14 @@ def _decode_tiff(content: bytes, sidecar_nodata: str | None) -> SourceImage:
                 _disable_jpeg_color_conversion(series.keyframe)
         if not predates_format_6():
             _require_known_byte_order(page)
+            is_replaced = len(sidecar_bands) >= page.samplesperpixel
             for series in images:
-                _set_sparse_fill_value(series.keyframe, sidecar_nodata)
+                tag_nodata = None if is_replaced else series.keyframe.tags.valueof("GDAL_NODATA")
+                _set_sparse_fill_value(series.keyframe, tag_nodata or sidecar_nodata)
         pixels = np.dstack([_read_tiff_series(series) for series in images])
         check_image_shape(pixels.shape, pixels.itemsize)
         is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
+        is_missing &= ~np.isin(np.arange(pixels.shape[2]), sidecar_bands)
         metadata = page.tags.valueof("GDAL_METADATA") or ""
         if not is_legacy_reading():
             is_missing |= _match_nodata_values(pixels, metadata)
@@ -279,9 +298,9 @@ def _require_known_byte_order(page: "TiffPage") -> None:
         )
 
 
-def _set_sparse_fill_value(page: "TiffPage", sidecar_nodata: str | None) -> None:
+def _set_sparse_fill_value(page: "TiffPage", text: str | None) -> None:
     """tifffile fills omitted segments with 0 for some valid no-data values, as 32767 in int16."""
-    if page.dtype is not None and (text := page.tags.valueof("GDAL_NODATA") or sidecar_nodata):
+    if page.dtype is not None and text:
         with suppress(ValueError, OverflowError), np.errstate(over="ignore"):  # outside dtype
             page.nodata = page.dtype.type(_parse_nodata(text)).item()
 

@@ -27,6 +27,7 @@ def select_stored_readers(
         ignores_orientation=version in (1, 2),
         has_legacy_geometry=predates_format_6,
         predates_format_6=predates_format_6,
+        predates_format_7=version is not None and version < 7,
     )
 
 

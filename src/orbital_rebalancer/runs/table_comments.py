@@ -3,10 +3,12 @@
 import contextlib
 import re
 from pathlib import Path
+from typing import AnyStr
 
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import predates_format_7
 from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES
@@ -36,6 +38,10 @@ _XML_COMMENT_PATTERN = re.compile(
 """The group is text in which <!-- starts no complete comment."""
 
 
+def _fold_case(text: AnyStr) -> AnyStr:
+    return text if predates_format_7() else text.upper()
+
+
 def remove_comments(key: str, path: Path, data: bytes) -> bytes:
     """Return data, the content of path, without comments. key is its scenario key.
 
@@ -49,7 +55,7 @@ def remove_comments(key: str, path: Path, data: bytes) -> bytes:
         return data
     if key == "constellation.elements" and _XML_START_PATTERN.match(data):
         return _XML_COMMENT_PATTERN.sub(rb"\1", data)
-    if key not in REQUIRED_COLUMNS or not (b"#" in data or b"COMMENT" in data):
+    if key not in REQUIRED_COLUMNS or not (b"#" in data or b"COMMENT" in _fold_case(data)):
         return data
     with contextlib.suppress(InputError, UnicodeDecodeError):  # a malformed table
         text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\n\ufeff", "\n")
@@ -69,7 +75,7 @@ def _list_content_lines(key: str, path: Path, text: str) -> list[str]:
             raise
         is_kvn = "CCSDS_OMM_VERS" in text.upper()
         pattern = _KVN_COMMENT_PATTERN if is_kvn else _ELEMENT_COMMENT_PATTERN
-        return [line for line in lines if not pattern.match(line)]
+        return [line for line in lines if not pattern.match(_fold_case(line))]
     # A header, a row and a line inside a quoted cell can all start with a number sign.
     rows = split_rows(path, text, header, is_workbook=False)
     cells, column_count, numbers = rows.cells, len(header.names), {header.line_number}
