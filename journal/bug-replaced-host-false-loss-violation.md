@@ -4,7 +4,9 @@
 
 **Cause.** Their handoff was still provisional, and their `Stored` events were in the lost tail of the history. So they were neither required nor known to be held at the recovery.
 
-**Fix.** A recovery with evidence of damage after a gap also explains the absent tiles that a commit in that gap had handed to the satellite (`checker/custody.py`). The verdict is `incomplete`.
+**Fix.** A recovery with evidence of damage after a gap also explains the absent tiles that a provisional commit in that gap had handed to the satellite (`checker/custody.py`). The verdict is `incomplete`.
+
+**Failed attempt.** The first version covered every commit in the gap. An independent review showed that it also excused tiles that had long been handed on.
 
 **Cost.** None.
 

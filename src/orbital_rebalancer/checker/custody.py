@@ -205,11 +205,14 @@ class Custody:
             is_in_gap = self._history.has_gap_between(0, epoch)
             self._findings.add_missing_evidence("wrong-base-model", message, is_in_gap)
 
-    def _collect_required(self) -> TileSet:
-        """Return the tiles owned on the ground's chain, or receipted for a commit that joins it."""
+    def _get_durable_epoch(self) -> int:
         log = self._log
         is_logged = self._epoch <= len(log.epochs)
-        base_epoch = log.epochs[self._epoch - 1].durable_epoch if is_logged else log.head.base_epoch
+        return log.epochs[self._epoch - 1].durable_epoch if is_logged else log.head.base_epoch
+
+    def _collect_required(self) -> TileSet:
+        """Return the tiles owned on the ground's chain, or receipted for a commit that joins it."""
+        base_epoch = self._get_durable_epoch()
         required = TileSet(self._owned.seek_commit(base_epoch).list_ranges())
         for epoch, change in self._committed_changes:
             if base_epoch < epoch <= self._epoch:
@@ -320,7 +323,8 @@ class Custody:
         has_evidence = self._shows_damage(event)
         if self._follows_gap and (self._is_damaged or has_evidence):
             for epoch, change in self._owned.changes:  # the gap may hide their Stored events
-                if epoch <= self._epoch and self._history.has_gap(self._satellite, epoch):
+                is_provisional = self._get_durable_epoch() < epoch <= self._epoch
+                if is_provisional and self._history.has_gap(self._satellite, epoch):
                     self._ever_missing.add(self._held.find_absent(change.received))
         if event.journal_byte_count is not None:
             self._journal_byte_count = event.journal_byte_count
