@@ -212,18 +212,19 @@ class FaultSchedule:
         boundary_s, recoveries_s = self.checkpoint.start_s, dict[int, float]()
         times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
         times_s += self._snapshot_times_s.values()
-        ground_recovery_s = 0.0
+        ground_recovery_s, stations_s = 0.0, dict[int, float]()
         for fault in self._active.values():
             firing_s = math.nextafter(fault.time_s, math.inf)
             end_s = max(fault.end_s, firing_s)
             times_s += fault.time_s, firing_s, end_s
             if fault.time_s <= boundary_s and fault.kind not in ("partition", "link_drop"):
-                for target in (node for node in fault.targets if node < satellite_count):
-                    recoveries_s[target] = max(end_s, recoveries_s.get(target, 0.0))
+                for target in fault.targets:
+                    ends_s = recoveries_s if target < satellite_count else stations_s
+                    ends_s[target] = max(end_s, ends_s.get(target, 0.0))
                 if _is_ground_outage(fault):
                     ground_recovery_s = max(ground_recovery_s, end_s)
         next_fault_s = min((time_s for time_s in times_s if time_s > boundary_s), default=math.inf)
-        return FaultTimeline(boundary_s, next_fault_s, recoveries_s, ground_recovery_s)
+        return FaultTimeline(boundary_s, next_fault_s, recoveries_s, ground_recovery_s, stations_s)
 
     def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
         """A restarted host does not repeat faults, but keeps their targets down."""

@@ -221,6 +221,8 @@ class FaultTimeline(msgspec.Struct, frozen=True):
     """By satellite, the latest end of the faults of its process or disk that have begun."""
     ground_recovery_s: float = 0.0
     """The same for the coordinator's crashes and pauses."""
+    station_recoveries_s: dict[int, float] = {}
+    """The same for each station's, by node."""
 
 
 class ClusterState(NamedTuple):

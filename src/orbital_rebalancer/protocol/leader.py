@@ -59,6 +59,7 @@ from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.history import Elected, Rewound
 from orbital_rebalancer.records.log import (
+    Commit,
     Finish,
     Plan,
     get_stopping_limits,
@@ -118,7 +119,7 @@ class Leader:
         service = TimeService(self._config, self._term, self._log)
         while self._log.finish is None:
             try:
-                if stop := (yield from self._serve_leases(service)):
+                if stop := self._find_divergence() or (yield from self._serve_leases(service)):
                     yield from self._append_finish(stop)
                 else:
                     yield from self._run_epoch()
@@ -127,6 +128,12 @@ class Leader:
             except InfeasibleError as error:
                 yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._log.finish
+
+    def _find_divergence(self) -> Stop | None:
+        head = self._log.head
+        if isinstance(head, Commit) and head.diverged_count is not msgspec.UNSET:
+            return "diverged", DIVERGENCE_REASON.format(head.diverged_count)
+        return None
 
     def _serve_leases(self, service: TimeService) -> Effects[Stop | None]:
         """Grant the lease that the last plan asks for, and wait until the ground leads again."""
@@ -231,10 +238,8 @@ class Leader:
         commit = msgspec.structs.replace(
             commit, model=model, wall_s=self._commit_clock_s - previous_s
         )
+        commit = msgspec.structs.replace(commit, diverged_count=diverged_count or msgspec.UNSET)
         yield from self._log.append_record(commit)
-        if diverged_count:
-            reason = DIVERGENCE_REASON.format(diverged_count)
-            yield from self._append_finish(("diverged", reason))
 
     def _amend_if_useful(self, outcome: EpochOutcome) -> Effects[None]:
         """Log an amendment if updates that a failed relay or leader lost can complete the round."""

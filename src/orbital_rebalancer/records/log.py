@@ -187,6 +187,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The satellites with more losses or unlisted copies than their reports had room for."""
     unlisted_copies: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of copies that the plan did not list. They are retained from now."""
+    diverged_count: int | msgspec.UnsetType = msgspec.UNSET
+    """Set by the ground if updates have diverged, so that a Finish is the next entry."""
 
     def find_complete_reports(self) -> BoolArray:
         """Return which satellites have reported all their losses and unlisted copies."""

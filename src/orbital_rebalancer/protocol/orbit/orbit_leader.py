@@ -47,6 +47,7 @@ from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.protocol.ticks import build_ticks
+from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
@@ -163,7 +164,7 @@ class OrbitLeader:
         if self._awaits_limit() and time_s < replica.notice.expiry_s:
             self._charge_lost_plans(plan)
             return (yield from self._wait_for_limit())
-        yield from self._begin_tenure()
+        yield from self._begin_tenure(plan)
         yield from self._outbox.measure_checkpoint()
         tenure.required_wh = 0.0
         is_rewound &= plan is not None and plan.previous_hash == replica.head_hash
@@ -217,8 +218,11 @@ class OrbitLeader:
         yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
         self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
 
-    def _begin_tenure(self) -> Effects[None]:
-        """Bring the chain to the present, if another satellite led or this one was down."""
+    def _begin_tenure(self, plan: Plan | None) -> Effects[None]:
+        """Bring the chain to the present, if another satellite led or this one was down.
+
+        plan is the journaled one. If an earlier release wrote it, its Succession keeps its hash.
+        """
         if was_interrupted := self._replica.has_open_plan:
             yield from self._close_open_plan()
         state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
@@ -230,6 +234,10 @@ class OrbitLeader:
                 time_s=self._time_s,
                 levels_wh=state.predict_idle_levels(self._config.energy, self._time_s),
             )
+            if plan is not None and plan.format_version < succession.format_version:
+                original = replace(succession, format_version=plan.format_version)
+                if decode_entry(encode(original)).digest == plan.previous_hash:
+                    succession = original
             yield from self._append_record(succession)
             intended = {"lease": state.lease_holder, "handover": state.successor}
             self._follows_outage = intended.get(succession.cause) != self._satellite

@@ -116,6 +116,8 @@ class TimeService:
                 if (queue := (parcel.route[0], parcel.is_urgent)) not in queues:
                     queues.add(queue)
                     hop = cached.get((node, parcel)) or self._find_transmission(parcel)
+                    if node == self._ground and self._has_sender_just_recovered(hop, timeline):
+                        hop = hop._replace(due_s=self._time_s, segments=[], is_complete=False)
                     self._transmissions[node, parcel] = hop
                     events.append((hop.due_s, HOP, node, index))
         self._journal.occupancy.discard_before(ready_s)
@@ -123,6 +125,15 @@ class TimeService:
         self._statuses[self._ground] = self.manager.build_status()
         events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
         return min(events)
+
+    def _has_sender_just_recovered(
+        self, hop: Transmission, timeline: effects.FaultTimeline
+    ) -> bool:
+        """Whether an outage of the sending station ends now, within hop."""
+        recovery_s = timeline.station_recoveries_s.get(hop.source, 0.0)
+        if not hop.segments or max(recovery_s, timeline.ground_recovery_s) != self._time_s:
+            return False
+        return hop.segments[0][0] < self._time_s < hop.due_s
 
     def _find_counted_hops_end_s(self) -> float:
         """Return when the hops that began before the job's result end, and so are debited."""
