@@ -31,6 +31,7 @@ def record_loaded_files() -> Iterator[list[LoadedFile]]:
 
     def record_open(handle: object, filename: str, *arguments: object, **options: object) -> None:
         unread_paths[id(handle)] = Path(os.path.realpath(os.fsdecode(filename)))
+        open(filename, "rb").close()  # The audit event makes a grid's result depend on the file.
 
     def record_read(handle: Any, *arguments: object, **options: object) -> None:
         if path := unread_paths.pop(id(handle), None):
