@@ -13,3 +13,5 @@ the two parts of one `partition` on different sides.
 **Cost.** A row that is split counts twice in `fault_count`.
 
 **Test.** `test_fault_before_the_first_lease_keeps_its_interval` in `tests/cluster/test_role_faults.py`.
+
+**Open.** The independent test of the fix found that a role's fault which has ended before the next plan strikes no node, but still counts in `fault_count`. `tests/known_issues/test_fault_count.py` has the expected failure.

@@ -14,3 +14,5 @@
 **Cost.** The summary also scans the `EpochStarted` events.
 
 **Test.** `test_real_damage_counts_after_a_scheduled_fault` in `tests/cluster/test_restored_hosts.py`.
+
+**Also open.** The independent test of the fix found that a `stale_disk` fault without effect is never discovered, and so explains the next real loss. Ending its interval at the next recovery was not tried.

@@ -76,6 +76,19 @@ Against the 90 runs of b7b86b1 that they replace, mission time is 0.98 (0.63-1.3
 the runs of 48e263f already differ from those of b7b86b1 in 7 of 27 mission times and in every model's hash. `planned` in `pairwise` is sooner only on seeds 200 and 201,
 and seed 201 has switched between about 6,300 s and 10,100 s before, so that is no evidence of a general gain.
 
+### From 71735c3 to 0cbbcee
+
+The commits took turns on the same seeds and runs, and all 54 reached their target. The turns took 338, 331 and 353 s before, and 337, 321 and 375 s after. The ratio of the median CPU times is 0.97.
+Nineteen pairs, including all of `planned`, differ by the 0.3 s of `ground.round_overhead_s`. The other eight all take longer:
+
+| Runs | Seed 200 | Seed 201 | Seed 202 |
+|---|---|---|---|
+| `ocean`, `full` | 6.0% | 5.7% | 17.4% |
+| `water_only`, `full` | 11.8% | 4.3% | 1.9% |
+| `pairwise`, `none` | 31.3% | 0.2% | 0.3 s |
+
+Eight of eight in one direction is unlikely to be chance. The cause was not traced. Candidates are the dropping of overtaken checkpoints (c542c21) and the corrected level after a refusal (b224cdd).
+
 ## Availability
 
 | Fix | Cost |

@@ -1,6 +1,7 @@
-"""Open bug: a scheduled disk fault hides later bad bytes of its satellite."""
+"""Open bugs of a summary's fault counts."""
 
 import msgspec
+from cluster.test_role_faults import run_job
 from known_issues.support import guard_setup, mark_known_issue
 
 from orbital_rebalancer.records.history import DiskDamaged, EpochStarted, Recovered
@@ -21,3 +22,19 @@ def test_real_corruption_counts_after_a_scheduled_one(tmp_path):
     with guard_setup():
         assert count_faults(tmp_path, unscheduled) == 1
     assert count_faults(tmp_path, scheduled + unscheduled) == 1
+
+
+@mark_known_issue("a scheduled fault that shows no damage explains the next real damage")
+def test_real_loss_counts_after_a_stale_disk_without_effect(tmp_path):
+    scheduled = DiskDamaged(0, "stale_disk"), Recovered(0, [(0, 9)], 100, False)
+    unscheduled = EpochStarted(1, 5), DiskDamaged(0, "replaced")
+    with guard_setup():
+        assert count_faults(tmp_path, unscheduled) == 1
+    assert count_faults(tmp_path, scheduled + unscheduled) == 1
+
+
+@mark_known_issue("a role's fault is recorded even if it has no target")
+def test_fault_that_strikes_no_node_is_not_counted(tmp_path):
+    with guard_setup():
+        summary = run_job(tmp_path, ["20,crash,leader,5"], 600, [(500, 50000)])
+    assert summary["fault_count"] == 0
