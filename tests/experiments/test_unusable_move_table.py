@@ -5,7 +5,7 @@ import pytest
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.preflight import find_infeasibility
 from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.run import build_job
+from orbital_rebalancer.runs.job_setup import build_job
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

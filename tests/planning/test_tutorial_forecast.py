@@ -6,7 +6,7 @@ import pytest
 
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.run import build_job
+from orbital_rebalancer.runs.job_setup import build_job
 from orbital_rebalancer.scenario import loader
 
 

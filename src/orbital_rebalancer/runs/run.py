@@ -21,39 +21,31 @@ from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
+from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
+from orbital_rebalancer.runs.copied_run import separate_from_original
 from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
 from orbital_rebalancer.runs.fault_history import find_last_terms
-from orbital_rebalancer.runs.fingerprint import (
-    Fingerprinter,
-    add_loaded_modules,
-    add_weight_signatures,
-    describe_required_libraries,
-    hash_product_code,
-    hash_value,
-    list_sibling_hashes,
-)
 from orbital_rebalancer.runs.finished_inventories import restore_finished_inventories
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
-    STOPPING_KEYS,
     HostOptions,
-    RunIdentity,
-    compute_job_id,
     read_identity,
 )
 from orbital_rebalancer.runs.inherited_log import is_at_recorded_path
 from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.job_setup import (
+    PreparedJob,
+    bind_job_to_log,
+    describe_versions,
+    monitor_job,
+    prepare_job,
+)
 from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
-from orbital_rebalancer.runs.module_comparison import monitor_executed_modules
-from orbital_rebalancer.runs.module_records import hash_executed_modules
 from orbital_rebalancer.runs.outputs import (
     IDENTITY_FILE,
     read_json,
@@ -62,7 +54,6 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_stores,
     write_json,
 )
-from orbital_rebalancer.runs.recorded_inputs import needs_legacy_layout, restore_recorded_inputs
 from orbital_rebalancer.runs.reopening import (
     approve_limits,
     has_changed_limits,
@@ -78,7 +69,6 @@ from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_intact_tiles
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
-from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.cluster import (
     bind_host,
@@ -93,9 +83,7 @@ from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.runtime.history_writer import truncate_at_holes
 from orbital_rebalancer.runtime.joined_log import begins_job
 from orbital_rebalancer.runtime.tasks import Task
-from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
-from orbital_rebalancer.scenario.imports import is_import_path
-from orbital_rebalancer.scenario.paths import encode_path
+from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
@@ -126,23 +114,6 @@ def run_scenario(
     return launch_host(inputs, output_directory, options, read_secret(None), on_progress)
 
 
-@enter_stage("Loading the model and the policy")
-def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
-    """Build the trainer and the planner."""
-    scenario, dataset = inputs.scenario, inputs.dataset
-    planner = Planner(scenario, inputs.world, inputs.label_counts, inputs.class_names, profile)
-    return Job(
-        job_id=job_id,
-        scenario=scenario,
-        world=inputs.world,
-        dataset=dataset,
-        initial_counts=planner.initial_counts,
-        trainer=inputs.trainer,
-        planner=planner,
-        faults=inputs.faults,
-    )
-
-
 def launch_host(
     inputs: Inputs,
     run_directory: Path,
@@ -160,32 +131,10 @@ def launch_host(
     """
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
+    prepared = prepare_job(inputs, run_directory, options, has_started)
+    job, identity, fingerprint = prepared.job, prepared.identity, prepared.fingerprint
     if has_started:
-        inputs = restore_recorded_inputs(inputs, directory)
         joined_format_version = read_identity(directory).joined_format_version
-    # This imports the user's code first, which may extend sys.path and load further modules.
-    job = build_job(inputs, "", _load_profile(inputs, directory))
-    description = add_loaded_modules(Fingerprinter().describe_job(inputs.scenario, inputs.dataset))
-    if is_import_path(inputs.scenario.training.model):
-        description = add_weight_signatures(description, inputs.trainer.model.weight_signatures)
-    job = dataclasses.replace(job, job_id=compute_job_id(description))
-    location = encode_path(os.path.abspath(run_directory))
-    code_hash, machine_hash = hash_product_code(), read_machine_hash()
-    identity = RunIdentity(
-        FORMAT_VERSION, job.job_id, options, description, code_hash, location, machine_hash
-    )
-    stopping_values = [description.settings[key] for key in STOPPING_KEYS]
-    contacts = inputs.world.contacts  # An empty replacement lacks a stored run's recorded rows.
-    table = b"" if contacts.is_computed else contacts.rows.tobytes()
-    # A module's name may derive from its path, which differs between hosts.
-    code_hashes = {*description.loaded_module_hashes.values(), *hash_executed_modules(job.scenario)}
-    sibling_hashes = list_sibling_hashes(description)
-    job_hash = hash_value([job.job_id, stopping_values, table, sorted(code_hashes), sibling_hashes])
-    libraries = describe_required_libraries(job.scenario) if len(options.hosts) > 1 else []
-    fingerprint = Fingerprint(hash_value([code_hash, libraries]), job_hash)
-    if has_started:
-        with enter_stage("Comparing the inputs with those of the run"):
-            require_unchanged_job(directory, identity, job)
         job = dataclasses.replace(job, job_id=read_identity(directory).job_id)
         if mode == "run" and _has_been_reopened(job, directory, options, secret):
             mode = "reopen"
@@ -224,9 +173,8 @@ def launch_host(
                 return _publish_host_summary(directory, options.host_index)
         if not has_started:
             _require_joined_log(log, joined_format_version)
-        if needs_legacy_layout(inputs, log):
-            inputs = dataclasses.replace(inputs, has_legacy_layout=True)
-            job = build_job(inputs, job.job_id, _load_profile(inputs, directory))
+        prepared = bind_job_to_log(prepared, job.job_id, log)
+        job = prepared.job
         summary = read_json(directory.summary) if directory.summary.exists() else None
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
@@ -268,9 +216,8 @@ def launch_host(
                 if not job.scenario.ground.archive:
                     list_tiles = partial(list_intact_tiles, job)
                     job = dataclasses.replace(job, list_intact_tiles=list_tiles)
-                module_hashes = description.module_hashes
                 provisioning_wall_s = _run_cluster(
-                    inputs, job, module_hashes, log, topology, on_accept, on_progress
+                    prepared, job, log, topology, on_accept, on_progress
                 )
             elif options.host_index == 0:
                 log.finish_job("stopped", "finished early on request")
@@ -308,10 +255,6 @@ def _require_joined_log(log: StoppedLog, joined_format_version: int | None) -> N
             f"the log {log.deployment.run_name!r} of format version {joined_format_version} was "
             "deleted from etcd while this host loaded its inputs. Repeat the command."
         )
-
-
-def _load_profile(inputs: Inputs, directory: RunDirectory) -> JobProfile:
-    return read_profile(directory) if directory.profile.exists() else inputs.profile
 
 
 def _has_been_reopened(
@@ -382,22 +325,20 @@ def _prepare_continuation(
 
 
 def _run_cluster(
-    inputs: Inputs,
+    prepared: PreparedJob,
     job: Job,
-    module_hashes: dict[str, str],
     log: StoppedLog,
     topology: ClusterTopology,
     on_accept: Callable[[], None],
     on_progress: ProgressCallback,
 ) -> float:
     """Return the provisioning time. A run that stops still gets its tables and models."""
-    directory, provisioning_wall_s = log.directory, 0.0
+    inputs, directory, provisioning_wall_s = prepared.inputs, log.directory, 0.0
     start_stage, start_description = contextlib.ExitStack(), "Starting the satellites and planning"
     if topology.host_count > 1:
-        versions = ", ".join([hash_product_code(), *describe_required_libraries(job.scenario)])
         start_description = (
             f"Waiting for {topology.host_count} hosts with the same code, scenario and inputs "
-            f"(here: code {versions}, job {job.job_id})"
+            f"(here: code {describe_versions(job)}, job {job.job_id})"
         )
 
     def report_progress(progress: Progress) -> None:
@@ -416,7 +357,7 @@ def _run_cluster(
         log_offsets = stack.enter_context(contextlib.ExitStack())
         log_offsets.enter_context(advance_log_offsets())
         counters = SharedCounters(len(topology.routes), topology.host_count)
-        services = stack.enter_context(monitor_executed_modules(log, module_hashes, counters))
+        services = stack.enter_context(monitor_job(prepared, log, counters))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster
