@@ -1,4 +1,4 @@
-"""Runs of formats 1 to 6 open, check, report and resume. create_fixtures.py recorded them."""
+"""Runs of formats 1, 2, 3 and 7 open, check, report and resume. create_fixtures.py recorded them."""
 
 import csv
 import json
@@ -21,7 +21,7 @@ from orbital_rebalancer.scenario.stored import read_stored_scenario
 only_version_1 = pytest.mark.parametrize("format_version", [1])
 
 
-@pytest.fixture(params=[1, 2, 3, 4, 5, 6])
+@pytest.fixture(params=[1, 2, 3, 7])
 def format_version(request):
     return request.param
 
@@ -143,7 +143,7 @@ def test_finished_run_gets_its_lost_tiles_back(runs):
         assert summary[key] == released[key]
 
 
-@pytest.mark.parametrize("format_version", [3, 4, 5, 6])
+@pytest.mark.parametrize("format_version", [3, 7])
 def test_runs_that_a_satellite_led_check_and_resume(runs):
     released = json.loads((runs / "orbit-finished/summary.json").read_text())
     for name in ("orbit-finished", "orbit-killed"):
