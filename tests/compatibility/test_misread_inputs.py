@@ -59,7 +59,7 @@ def run_with_legacy_readers(arguments, output_directory):
     process = subprocess.run([sys.executable, "-c", LEGACY_PROGRAM, *arguments], check=False)
     assert process.returncode == 3
     (history,) = output_directory.glob("history/*.jsonl")
-    history.write_text(history.read_text().replace('"format_version":7', '"format_version":3', 1))
+    history.write_text(history.read_text().replace('"format_version":8', '"format_version":3', 1))
 
 
 def test_ambiguous_move_table_is_still_read(tmp_path):

@@ -1,4 +1,4 @@
-"""Runs of formats 1, 2, 3 and 7 open, check, report and resume. create_fixtures.py recorded them."""
+"""Runs of each released format open, check, report and resume. create_fixtures.py recorded them."""
 
 import csv
 import json

@@ -12,7 +12,7 @@ import numpy as np
 
 from orbital_rebalancer.records import arrays
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """Version of the commit log, history, world and satellite journal formats."""
 
 ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
