@@ -27,6 +27,7 @@ from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.records.upgrade import build_version_1_recipe, upgrade_log_fields
+from orbital_rebalancer.records.work import TrainerWork
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 
@@ -71,8 +72,10 @@ class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The lengths of both parts of a PackedUpdate."""
     sample_cost: float = 1.0
     fixed_sample_cost: float = 0.0
-    """A satellite's operations per sample and per round, in samples of plain SGD."""
+    """A satellite's time per sample and per round, in samples of plain SGD."""
     server_flops: float = 0.0
+    trainer_work: TrainerWork | None = None
+    """The operations behind both costs. None before format version 8."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
