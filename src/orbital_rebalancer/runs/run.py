@@ -17,9 +17,7 @@ import msgspec
 from orbital_rebalancer.base.descriptors import advance_log_offsets
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
@@ -28,7 +26,13 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import separate_from_original
 from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
 from orbital_rebalancer.runs.fault_history import find_last_terms
-from orbital_rebalancer.runs.finished_inventories import restore_finished_inventories
+from orbital_rebalancer.runs.finishing import (
+    hand_over_after_restart,
+    publish_host_summary,
+    publish_summary,
+    verify_stores,
+    write_summary,
+)
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
     HostOptions,
@@ -76,11 +80,9 @@ from orbital_rebalancer.runtime.cluster import (
     has_executed_plans,
     query_log_state,
     run_host,
-    wait_for_result,
 )
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.gauge_file import read_gauges
-from orbital_rebalancer.runtime.history_writer import truncate_at_holes
 from orbital_rebalancer.runtime.joined_log import begins_job
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
@@ -169,8 +171,8 @@ def launch_host(
             has_new_limits = has_started and has_changed_limits(job, log)
             gauges = read_gauges(directory.root, job.world.satellite_count)
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits, gauges):
-                _hand_over_after_restart(job, log)
-                return _publish_host_summary(directory, options.host_index)
+                hand_over_after_restart(job, log)
+                return publish_host_summary(directory, options.host_index)
         if not has_started:
             _require_joined_log(log, joined_format_version)
         prepared = bind_job_to_log(prepared, job.job_id, log)
@@ -223,13 +225,13 @@ def launch_host(
                 log.finish_job("stopped", "finished early on request")
             else:  # Host 0 may have missed the last versions, and runs no launcher to fetch them.
                 log.hand_over_tensors()
-                _hand_over_after_restart(job, log)
+                hand_over_after_restart(job, log)
         if options.host_index > 0:
             open_log_id = log.read_first_leader_id() if mode == "finish" else ""
-            return _publish_host_summary(directory, options.host_index, open_log_id)
+            return publish_host_summary(directory, options.host_index, open_log_id)
         if mode != "finish":  # The other hosts may have changed the limits during a pause.
             validate_late_host_zero(job, log, can_reopen=False)
-        return _write_summary(job, log, provisioning_wall_s)
+        return write_summary(job, log, provisioning_wall_s)
 
 
 def _find_binding_job_id(log: StoppedLog) -> str | None:
@@ -290,18 +292,9 @@ def _restore_finish(
     with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.
         if log.deployment.host_index > 0:
             if summary is not None:
-                _publish_summary(log.directory, summary)
+                publish_summary(log.directory, summary)
         elif undo_reopening() and summary is not None:
-            _write_summary(job, log, summary["provisioning_wall_s"], summary["wall_time_s"])
-
-
-def _hand_over_after_restart(job: Job, log: StoppedLog) -> None:
-    """Leave the history and inventory for host 0, if this host was stopped before it could."""
-    directory = log.directory
-    if not directory.summary.exists() and directory.history.exists() and not log.is_empty():
-        truncate_at_holes(directory.history)
-        _write_host_inventory(job, log)
-        hand_over_history(job.scenario, log.deployment, directory)
+            write_summary(job, log, summary["provisioning_wall_s"], summary["wall_time_s"])
 
 
 def _prepare_continuation(
@@ -375,7 +368,7 @@ def _run_cluster(
                     topology,
                     directory,
                     report_progress,
-                    partial(_verify_stores, job, directory, topology.host_index),
+                    partial(verify_stores, job, directory, topology.host_index),
                     [*services, *tasks],
                     counters,
                 )
@@ -412,47 +405,10 @@ def _describe_activity(directory: RunDirectory) -> tuple[object, ...]:
     return find_last_terms(directory), {path: path.stat().st_size for path in paths}
 
 
-def _verify_stores(job: Job, directory: RunDirectory, host_index: int, satellites: range) -> None:
-    byte_count = job.dataset.spec.record_byte_count
-    write_inventory(directory, host_index, satellites, job.initial_counts, byte_count)
-
-
-@enter_stage("Verifying the stored tiles")
-def _write_host_inventory(job: Job, log: StoppedLog) -> None:
-    settings, host_index = job.scenario.cluster, log.deployment.host_index
-    verify_stores = partial(_verify_stores, job, log.directory, host_index, log.satellites)
-    timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
-    wait_for_result(Task("the store verification", verify_stores, *timeouts_s))
-
-
-def _write_summary(
-    job: Job, log: StoppedLog, provisioning_wall_s: float, wall_time_s: float | None = None
-) -> dict[str, Any]:
-    directory = log.directory
-    if log.deployment.hosts:  # another job may have taken the log's name meanwhile
-        log.verify_log(job.job_id)
-    log.copy_from_etcd()
-    log.delete_handovers()
-    restore_finished_inventories(directory)
-    _write_host_inventory(job, log)
-    summary = write_results(job, directory)
-    # summary.json marks the run as finished, so everything else must be durable before it.
-    for parent in (directory.models, directory.history, directory.root):
-        for path in filter(Path.exists, (*parent.iterdir(), parent)):
-            sync_path(path)
-    summary["provisioning_wall_s"] = provisioning_wall_s
-    summary["wall_time_s"] = wall_time_s or _measure_process_age_s()
-    _publish_summary(directory, summary)
-    directory.finished_inventories.unlink(missing_ok=True)
-    if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
-        log.delete_from_etcd()
-    return summary
-
-
 def delete_finished_log(
     scenario: Scenario, directory: RunDirectory, get_secret: Callable[[], str | None]
 ) -> None:
-    """Repeat the last step of _write_summary, in case its launcher was killed before it."""
+    """Repeat the last step of write_summary, in case its launcher was killed before it."""
     identity = read_identity(directory)
     if not (scenario.cluster.etcd_endpoints and is_at_recorded_path(directory, identity)):
         return
@@ -487,23 +443,6 @@ def repeat_handovers(
                     hand_over_history(scenario, deployment, directory)
     except (InputError, InfeasibleError) as error:  # A finished run needs no etcd.
         print(f"The files for host 0 were not uploaded again: {error}", file=sys.stderr)
-
-
-def _publish_host_summary(
-    directory: RunDirectory, host_index: int, open_log_id: str = ""
-) -> dict[str, Any]:
-    """open_log_id is the first leader of a log that may still be open, as after --finish."""
-    summary = {"host_index": host_index, "reason": "host 0 has the results"}
-    if open_log_id:
-        summary["open_log_id"] = open_log_id
-    _publish_summary(directory, summary)
-    return summary
-
-
-def _publish_summary(directory: RunDirectory, summary: dict[str, Any]) -> None:
-    """Return once the run is durably finished."""
-    write_json(directory.summary, summary)
-    sync_path(directory.root)
 
 
 @contextlib.contextmanager
@@ -553,9 +492,3 @@ def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
         inputs.scenario, inputs.world, inputs.label_counts, read_profile(directory)
     )
     write_json(directory.forecast, values)
-
-
-def _measure_process_age_s() -> float:
-    """Return the time since this command started. Each run has a process of its own."""
-    start_ticks = Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - int(start_ticks) / os.sysconf("SC_CLK_TCK")
