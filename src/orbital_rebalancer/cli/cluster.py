@@ -29,7 +29,11 @@ def launch_cluster(
         str | None, typer.Option(help="Unique per run in etcd. Default: the name of --output.")
     ] = None,
     bind: Annotated[
-        str | None, typer.Option(help="Address to listen on. Default: this host's in --hosts.")
+        str | None,
+        typer.Option(
+            help="Address to listen on. Default: this host's in --hosts, or every interface "
+            "if that is a name."
+        ),
     ] = None,
     secret_file: Annotated[
         Path | None, typer.Option(help="The shared secret. Default: $ORBITAL_REBALANCER_SECRET.")

@@ -43,7 +43,8 @@ def run_etcd(
     """Run a three-member etcd for the commit log, or this host's member of one, until stopped."""
     from orbital_rebalancer.etcd import config as etcd_config
     from orbital_rebalancer.runtime.etcd_cluster import run_members
-    from orbital_rebalancer.transport.credentials import is_loopback, read_secret
+    from orbital_rebalancer.transport.addresses import is_loopback
+    from orbital_rebalancer.transport.credentials import read_secret
 
     if members is None:
         addresses = etcd_config.build_loopback_addresses(etcd_config.DEFAULT_PORT)

@@ -3,7 +3,6 @@
 import hashlib
 import re
 import shutil
-import socket
 import subprocess
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -13,13 +12,21 @@ from typing import NamedTuple
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.transport.addresses import (
+    create_listener,
+    format_address,
+    get_wildcard_host,
+    is_loopback,
+    parse_address,
+    resolve_host,
+)
 from orbital_rebalancer.transport.credentials import (
     SECRET_VARIABLE,
     Credentials,
     derive_credentials,
     get_local_directory,
-    is_loopback,
     load_local_secret,
 )
 
@@ -47,7 +54,7 @@ class MemberAddress(NamedTuple):
         return self.client_port + 2
 
     def __str__(self) -> str:
-        return f"{self.host}:{self.client_port}"
+        return format_address(self.host, self.client_port)
 
 
 @dataclass(frozen=True)
@@ -73,16 +80,17 @@ class ClusterConfig:
     def get_listen_host(self, index: int) -> str:
         # A host's own name may resolve to loopback or to a translated address, so it is not used.
         if not all(is_loopback(address.host) for address in self.addresses):
-            return "0.0.0.0"
-        return socket.gethostbyname(self.addresses[index].host)
+            return get_wildcard_host()
+        return resolve_host(self.addresses[index].host, "--members")
 
     def verify_ports_free(self, index: int) -> None:
         host, first_port = self.get_listen_host(index), self.addresses[index].client_port
         for port in range(first_port, first_port + PORTS_PER_MEMBER):
             try:
-                socket.create_server((host, port)).close()
+                create_listener((host, port)).close()
             except OSError as error:
-                raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+                address = format_address(host, port)
+                raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
     def build_command(
         self, index: int, bootstrap_token: str | None, plaintext_indices: Collection[int] = ()
@@ -132,7 +140,7 @@ class ClusterConfig:
         return [self.executable, *(f"--{name}={value}" for name, value in flags.items())]
 
     def _format_url(self, host: str, port: int) -> str:
-        return f"https://{host}:{port}"
+        return f"https://{format_address(host, port)}"
 
 
 def remove_tls(url: str) -> str:
@@ -150,15 +158,8 @@ def read_version(executable: str) -> tuple[int, int]:
 
 def parse_addresses(text: str) -> tuple[MemberAddress, ...]:
     """Parse `HOST[:PORT],HOST[:PORT],HOST[:PORT]`."""
-    addresses = []
-    for address_text in text.split(","):
-        match = re.fullmatch(r"\s*([A-Za-z0-9][A-Za-z0-9._-]*)(?::([0-9]{1,5}))?\s*", address_text)
-        if match is None:
-            raise InputError(
-                f"member {address_text!r}: expected a host name or IPv4 address, then [:PORT]"
-            )
-        addresses.append(MemberAddress(match[1].lower(), int(match[2] or DEFAULT_PORT)))
-    return tuple(addresses)
+    addresses = (parse_address(entry, DEFAULT_PORT, "member") for entry in text.split(","))
+    return tuple(map(MemberAddress._make, addresses))
 
 
 def build_loopback_addresses(first_port: int) -> tuple[MemberAddress, ...]:
@@ -189,6 +190,8 @@ def configure_cluster(
     hosts = [address.host for address in addresses]
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with lock_file(directory / "probe.lock"):  # The supervisors and etcd require file locks.
+            pass
     except OSError as error:
         raise InputError(f"{directory}: {error.strerror}") from error
     if secret is None:

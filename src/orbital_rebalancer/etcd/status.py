@@ -10,13 +10,13 @@ import msgspec
 
 from orbital_rebalancer.etcd.config import ClusterConfig
 from orbital_rebalancer.etcd.restart import MemberStatus
+from orbital_rebalancer.transport.addresses import create_listener
 
 _TIMEOUT_S = 2.0
 _MAX_STATUS_BYTES = 4096
 
 
 class _StatusServer(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
     daemon_threads = True
 
 
@@ -36,7 +36,9 @@ def serve_status(
                 connection.sendall(msgspec.json.encode(get_status()) + b"\n")
 
     address = (config.get_listen_host(index), config.addresses[index].status_port)
-    with _StatusServer(address, Handler) as server:
+    with _StatusServer(address, Handler, bind_and_activate=False) as server:
+        server.socket.close()
+        server.socket = create_listener(address)
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:
             yield

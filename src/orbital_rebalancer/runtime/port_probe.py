@@ -3,7 +3,8 @@
 import select
 import socket
 
-from orbital_rebalancer.transport.connection import Address, create_client_socket
+from orbital_rebalancer.transport.addresses import Address
+from orbital_rebalancer.transport.connection import create_client_socket
 
 
 class PortProbe:
@@ -23,7 +24,8 @@ class PortProbe:
     def poll_connection(self, elapsed_s: float) -> None:
         """Update is_filtered without blocking, elapsed_s after the previous call."""
         if self._socket is None:
-            self._socket, self._connecting_s = create_client_socket(self._timeout_s), 0.0
+            self._socket = create_client_socket(self._address, self._timeout_s)
+            self._connecting_s = 0.0
             self._socket.setblocking(False)
             self._socket.connect_ex(self._address)
             return

@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-import socket
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -12,14 +11,22 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.transport.addresses import (
+    create_listener,
+    format_address,
+    get_wildcard_host,
+    is_ip_address,
+    is_loopback,
+    parse_address,
+    resolve_host,
+)
 from orbital_rebalancer.transport.connection import (
     MAX_PENDING_HANDSHAKE_COUNT,
-    Address,
     Listener,
     PeerRoute,
     Security,
 )
-from orbital_rebalancer.transport.credentials import Credentials, is_loopback, load_local_secret
+from orbital_rebalancer.transport.credentials import Credentials, load_local_secret
 
 DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)
@@ -109,12 +116,17 @@ class ClusterTopology:
                 listener.socket.close()
 
 
-def _resolve_host(text: str) -> Address:
-    name, _, port = text.rpartition(":") if ":" in text else (text, "", str(DEFAULT_PORT))
-    try:
-        return socket.gethostbyname(name), int(port)
-    except (OSError, ValueError) as error:
-        raise InputError(f"--hosts: {text!r} is not a known HOST or HOST:PORT: {error}") from error
+def _choose_bind_host(deployment: Deployment, own_host: str) -> str:
+    """Return the IP address on which the other hosts reach own_host, its entry of --hosts.
+
+    A name may resolve differently on its own host, for example to 127.0.1.1 on Debian, so a named
+    host listens on every interface. Without credentials, the whole run is on loopback.
+    """
+    if deployment.bind_address:
+        return resolve_host(deployment.bind_address.strip("[]"), "--bind")
+    if is_ip_address(own_host) or is_loopback(own_host) or deployment.credentials is None:
+        return resolve_host(own_host, "--hosts")
+    return get_wildcard_host()
 
 
 def _build_security(
@@ -148,13 +160,15 @@ def _build_security(
 def _bind_listener(topology: ClusterTopology, endpoint: int | None, route: PeerRoute) -> PeerRoute:
     """Listen for endpoint on route, and return it with the port that was bound."""
     try:
-        listener = socket.create_server(route.address, backlog=MAX_PENDING_HANDSHAKE_COUNT)
+        listener = create_listener(route.address, MAX_PENDING_HANDSHAKE_COUNT)
     except (OSError, OverflowError) as error:
         topology.close()
-        name, port = route.address
-        raise InputError(f"cannot listen on {name}:{port}: {error}") from error
+        raise InputError(
+            f"cannot listen on {format_address(*route.address)}: {error}. --hosts sets the port, "
+            "and --bind the local address"
+        ) from error
     topology.listeners.setdefault(endpoint, []).append(Listener(listener, route.security))
-    return PeerRoute(listener.getsockname(), route.security)
+    return PeerRoute(listener.getsockname()[:2], route.security)
 
 
 def build_topology(
@@ -165,13 +179,15 @@ def build_topology(
     The processes of one host reach each other on loopback, with a random token in place of TLS.
     Other hosts reach them on consecutive ports from the host's own.
     """
-    hosts = [_resolve_host(text) for text in deployment.hosts] or [LOOPBACK_ADDRESS]
+    entries = [parse_address(text, DEFAULT_PORT, "--hosts") for text in deployment.hosts]
+    entries = entries or [LOOPBACK_ADDRESS]
+    hosts = [(resolve_host(name, "--hosts"), port) for name, port in entries]
     if not 0 <= deployment.host_index < len(hosts) <= satellite_count:
         raise InputError(
             f"--index must be below the number of --hosts ({len(hosts)}), which must not exceed "
             f"the number of satellites ({satellite_count}); got {deployment.host_index}"
         )
-    bind_address = deployment.bind_address or hosts[deployment.host_index][0]
+    bind_address = _choose_bind_host(deployment, entries[deployment.host_index][0])
     security = _build_security(
         scenario, deployment, fingerprint, [bind_address, *(name for name, _ in hosts)]
     )

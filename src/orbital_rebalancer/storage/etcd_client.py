@@ -19,12 +19,15 @@ from orbital_rebalancer.storage.commit_log import (
     LogUnavailableError,
     LogUnwritableError,
 )
+from orbital_rebalancer.transport.addresses import is_loopback
 from orbital_rebalancer.transport.credentials import (
     SECRET_VARIABLE,
     Credentials,
     find_local_credentials,
-    is_loopback,
 )
+
+# gRPC's own resolver ignores nsswitch.conf, and so the names of NIS, LDAP and mDNS.
+os.environ.setdefault("GRPC_DNS_RESOLVER", "native")
 
 # The generated classes have no type information.
 rpc: Any = rpc_pb2

@@ -81,4 +81,4 @@ def _parse_name(host_name: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host_name))
     except ValueError:
-        return x509.DNSName(host_name)
+        return x509.DNSName(host_name.removesuffix("."))

@@ -13,9 +13,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.transport.addresses import Address, get_address_family
 from orbital_rebalancer.transport.poller import Poller
-
-Address = tuple[str, int]
 
 MAX_FRAME_BYTES = 2**29
 MAX_QUEUE_BYTES = 2**30
@@ -29,6 +28,7 @@ KEEPALIVE_INTERVAL_S = 2
 MAX_RETRANSMISSION_INTERVAL_MS = 2000
 
 _TCP_RTO_MAX_MS = 44
+_IPV4_MAPPED_PREFIX = "::ffff:"
 _LENGTH = struct.Struct("<I")
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -93,7 +93,7 @@ class Connection:
         self.refusal: Refusal | None = None
         if isinstance(endpoint, tuple):
             self._address: Address | None = endpoint
-            self._socket = create_client_socket(security.link_timeout_s)
+            self._socket = create_client_socket(endpoint, security.link_timeout_s)
             self._context, self.expected_token = security.client_context, b""
             self._queue_bytes(security.token)
         else:
@@ -168,7 +168,8 @@ class Connection:
                 self.expected_token = b""
             else:
                 with contextlib.suppress(OSError):  # the peer has disconnected
-                    self.refusal = Refusal(self._socket.getpeername()[0], bytes(data))
+                    peer_name = self._socket.getpeername()[0].removeprefix(_IPV4_MAPPED_PREFIX)
+                    self.refusal = Refusal(peer_name, bytes(data))
                 self.abort()
         elif not is_frame:
             (length,) = _LENGTH.unpack(data)
@@ -269,9 +270,9 @@ class Connection:
             self._on_close(self)
 
 
-def create_client_socket(link_timeout_s: float | None) -> socket.socket:
-    """Return a TCP socket that fails after link_timeout_s without an acknowledgement."""
-    client = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
+def create_client_socket(address: Address, link_timeout_s: float | None) -> socket.socket:
+    """Return a socket for address that fails after link_timeout_s without an acknowledgement."""
+    client = socket.socket(get_address_family(address[0]), socket.SOCK_STREAM)
     if link_timeout_s is not None:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * link_timeout_s))
         # Probes end a connection, or its handshake, whose peer has lost power.

@@ -1,7 +1,6 @@
 """Mutual TLS from one shared secret: every host derives the same certificate authority."""
 
 import hashlib
-import ipaddress
 import os
 import secrets
 import ssl
@@ -88,14 +87,6 @@ def find_local_credentials() -> Credentials | None:
     """Return the credentials of load_local_secret, if this user has started an etcd with them."""
     credentials = _name_pem_files(get_local_directory(), _DEFAULT_NAMES)
     return credentials if os.access(credentials.key_path, os.R_OK) else None
-
-
-def is_loopback(host: str) -> bool:
-    """Return whether `host` is `localhost` or a loopback address. No name is resolved."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def derive_credentials(secret: str, directory: Path, host_names: Iterable[str] = ()) -> Credentials:
