@@ -1,5 +1,6 @@
 """Advisory file locks, which the kernel releases when their holders end."""
 
+import errno
 import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -7,6 +8,22 @@ from pathlib import Path
 
 LOCK_DESCRIPTORS: set[int] = set()
 """Those through which lock_file holds a lock now."""
+UNSUPPORTED_LOCK_ERRNOS = (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP)
+"""From Lustre without the mount option flock, NFS without a lock daemon, and FUSE or SMB."""
+
+
+def acquire_lock(descriptor: int, operation: int, path: Path) -> None:
+    """Call flock. If the file system has no locks, the OSError names path and the remedy."""
+    try:
+        fcntl.flock(descriptor, operation)
+    except OSError as error:
+        if error.errno not in UNSUPPORTED_LOCK_ERRNOS:
+            raise
+        reason = (
+            f"the file system does not support file locks ({error.strerror}). Use a directory on "
+            "a local disk, or mount the file system with locks (Lustre: `-o flock`)"
+        )
+        raise OSError(error.errno, reason, str(path)) from error
 
 
 @contextmanager
@@ -14,7 +31,7 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
     """Create path and lock it exclusively. Unless is_blocking, raise BlockingIOError if taken."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("ab") as file:
-        fcntl.flock(file, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
+        acquire_lock(file.fileno(), fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB), path)
         LOCK_DESCRIPTORS.add(file.fileno())
         try:
             yield
@@ -37,7 +54,7 @@ def share_lock(path: Path) -> Iterator[bool]:
         yield False
         return
     with file:
-        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        acquire_lock(file.fileno(), fcntl.LOCK_SH | fcntl.LOCK_NB, path)
         try:
             yield True
         finally:

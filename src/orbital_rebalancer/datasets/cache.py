@@ -17,7 +17,7 @@ import platformdirs
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import InputError, ResourceError
-from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.file_lock import UNSUPPORTED_LOCK_ERRNOS, lock_file
 from orbital_rebalancer.base.files import publish_file
 
 DIRECTORY_VARIABLE = "ORBITAL_REBALANCER_CACHE"
@@ -63,6 +63,7 @@ def lock_entry(key: str) -> Iterator[Path]:
     except OSError as error:
         if error.errno not in (
             errno.ENOSPC, errno.EDQUOT, errno.EACCES, errno.EROFS, errno.ENOTDIR,
+            *UNSUPPORTED_LOCK_ERRNOS,
         ):  # fmt: skip
             raise
         raise ResourceError(

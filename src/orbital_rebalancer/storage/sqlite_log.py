@@ -6,12 +6,13 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from itertools import islice, product
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import acquire_lock
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.chain import compute_entry_checksum, matches_checksum
 from orbital_rebalancer.storage.commit_log import (
@@ -186,12 +187,11 @@ class SqliteLog:
         can corrupt the database. Closing a descriptor of the database would drop SQLite's locks.
         """
         descriptor = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with ExitStack() as stack:
+            stack.callback(os.close, descriptor)
+            acquire_lock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, self._path.parent)
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
             yield
-        finally:
-            fcntl.flock(descriptor, fcntl.LOCK_UN)
-            os.close(descriptor)
 
     def _run_with_retries(self, operation: Callable[[], Result], is_write: bool = False) -> Result:
         """Run `operation`. Retry while another process holds the lock, and briefly if is_write."""
