@@ -14,10 +14,10 @@ from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
-from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
+from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
-from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
+from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow, TransferRow
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
     LinkSeries,
@@ -30,17 +30,14 @@ from orbital_rebalancer.scenario.tables import unescape_text
 NODE_COLUMNS = ("satellite", "source", "target")
 TEXT_COLUMNS = (*NODE_COLUMNS, "class_name", "leader")
 COLUMN_NAMES: dict[str, tuple[str, ...]] = {
-    "epochs": (
-        "epoch", "leader", "start_s", "mission_time_s", "ground_time_s", "energy_wh", "round",
-        "contributor_count", "sample_count", "training_loss",
-    ),
+    "epochs": EpochRow._fields,
     "links": ("epoch", "mission_time_s", *LinkColumns._fields),
     "move_reasons": ("epoch", "reason", *MoveReason.__struct_fields__),
     "rounds": RoundRow._fields,
     "satellites": ("epoch", "mission_time_s", *SatelliteColumns._fields),
     "transfers": TransferRow._fields,
     "uncommitted_epochs": UncommittedEpoch._fields,
-}  # fmt: skip
+}
 
 
 def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
@@ -72,37 +69,11 @@ def _read_table(directory: RunDirectory, table_name: str) -> pandas.DataFrame:
         return _read_series(reader, table_name, compute_columns)
     if table_name == "links":
         return _read_series(reader, table_name, LinkSeries(directory).compute_columns)
-    if table_name == "epochs":
-        return _read_epochs(reader)
     if table_name == "move_reasons":
         return _read_move_reasons(reader)
-    tables = summarize_log(reader)
-    if table_name == "uncommitted_epochs":
-        epochs = list_uncommitted_epochs(reader, read_world(directory))
-        return pandas.DataFrame(epochs, columns=UncommittedEpoch._fields)
-    if table_name == "rounds":
-        return pandas.DataFrame(tables.rounds, columns=RoundRow._fields)
-    return pandas.DataFrame(tables.transfers, columns=TransferRow._fields)
-
-
-def _read_epochs(reader: LogReader) -> pandas.DataFrame:
-    rows = []
-    for epoch in reader.read_epochs():
-        commit, outcome = epoch.commit, epoch.commit.get_round()
-        row: dict[str, object] = {
-            "epoch": commit.epoch,
-            "leader": reader.get_leader_name(commit.leader),
-            "start_s": epoch.previous.time_s,
-            "mission_time_s": commit.time_s,
-            "ground_time_s": epoch.ground_time_s,
-            "energy_wh": commit.energy_wh,
-            "round": epoch.committed.round_count if outcome else None,
-            "contributor_count": len(outcome.contributions) if outcome else 0,
-            "sample_count": outcome.contributions["sample_count"].sum() if outcome else 0,
-            "training_loss": outcome.loss if outcome else None,
-        }
-        rows.append(row)
-    return pandas.DataFrame(rows, columns=COLUMN_NAMES["epochs"])
+    account = summarize_log(reader).account
+    rows = getattr(account, "versions" if table_name == "rounds" else table_name)
+    return pandas.DataFrame(rows, columns=COLUMN_NAMES[table_name])
 
 
 def _read_move_reasons(reader: LogReader) -> pandas.DataFrame:

@@ -10,8 +10,9 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.runs.account.tile_account import compute_tile_flows
 from orbital_rebalancer.runs.batteries import BatterySeries
-from orbital_rebalancer.runs.epoch_costs import count_missed_updates, find_emptied_satellites
+from orbital_rebalancer.runs.epoch_costs import find_emptied_satellites, find_missed_updates
 from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
@@ -23,7 +24,6 @@ from orbital_rebalancer.runs.time_series import (
     LinkSeries,
     SatelliteColumns,
     compute_satellite_columns,
-    count_handoffs,
     sum_link_columns,
 )
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
@@ -128,9 +128,9 @@ def read_run(directory: RunDirectory) -> RunData:
         tables.add_record(record)
         if not isinstance(record, LoggedEpoch):
             continue
-        new_sent_counts, new_received_counts = count_handoffs(record)
-        sent_counts += new_sent_counts
-        received_counts += new_received_counts
+        flows = compute_tile_flows(record)
+        sent_counts += flows.sent_tile_count
+        received_counts += flows.received_tile_count + flows.restored_tile_count
         if not record.is_in_results:
             lost_counts += _count_new_losses(record)
             continue
@@ -160,7 +160,8 @@ def read_run(directory: RunDirectory) -> RunData:
         received_counts=received_counts,
         receiver_count=len({row.target for row in moves if row.tile_count}),
         later_lost_tile_counts=lost_counts,
-        restoration_wh=tables.restoration_hop_energy_wh + tables.restoration_energy_wh,
+        restoration_wh=tables.account.energy.restoration_hop_wh
+        + tables.account.energy.restoration_epoch_wh,
         lowest_levels_wh=tables.compute_lowest_levels(),
         forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,
@@ -199,7 +200,7 @@ def _summarize_epoch(
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         trainer_count=len(epoch.plans[0].schedule.training),
         contributor_count=len(outcome.contributions) if outcome else 0,
-        missed_update_count=count_missed_updates(epoch, initial_counts),
+        missed_update_count=int(find_missed_updates(epoch, initial_counts).sum()),
         outage_s=epoch.outage_s,
         lost_tile_counts=_count_new_losses(epoch),
         moved_tile_count=epoch.committed.moved_tile_count,

@@ -28,8 +28,8 @@ PHASE_STYLES = (
 def draw_accuracy(run: RunData, figure: Figure) -> None:
     axes = figure.subplots()
     times_s = [row.mission_time_s for row in run.rounds]
-    accuracies = [100 * row.validation_accuracy for row in run.rounds]
-    recalls = [100 * row.min_class_recall for row in run.rounds]
+    accuracies = 100 * np.array([row.validation_accuracy for row in run.rounds], float)
+    recalls = 100 * np.array([row.min_class_recall for row in run.rounds], float)
     target = 100 * run.scenario.training.target_accuracy
     axes.plot(times_s, accuracies, color=style.BLUE, marker=_get_marker(run), label="Class mean")
     axes.plot(times_s, recalls, color=style.SKY_BLUE, lw=0.9, label="Worst class")

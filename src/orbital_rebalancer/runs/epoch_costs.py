@@ -89,18 +89,23 @@ def find_emptied_satellites(state: CommittedState) -> BoolArray:
     return np.asarray((held_counts == 0) & (missing_counts > 0))
 
 
-def count_missed_updates(epoch: LoggedEpoch, initial_counts: IntArray) -> int:
-    """Return the updates that the epoch's round lacks because of failures.
+def count_eligible_satellites(schedule: Schedule) -> int:
+    """Count the satellites that could train. schedule.eligible omits the unconfirmed trainers."""
+    return len(np.union1d(np.flatnonzero(schedule.eligible), schedule.training["satellite"]))
+
+
+def find_missed_updates(epoch: LoggedEpoch, initial_counts: IntArray) -> BoolArray:
+    """Return the satellites whose updates the epoch's round lacks because of failures.
 
     These satellites were planned to train, or were left out because they were silent or had lost
     all of their tiles. A relay without tiles, now and in initial_counts, has no update to miss.
     """
     if (outcome := epoch.commit.get_round()) is None:
-        return 0
+        return np.zeros(len(initial_counts), bool)
     previous = epoch.previous
     is_missed = previous.suspects | (previous.silent & epoch.commit.silent)
     is_missed &= (initial_counts + previous.ownership.counts[0]).any(axis=1)
     is_missed |= find_emptied_satellites(previous)
     is_missed[epoch.plans[0].schedule.training["satellite"]] = True
     is_missed[outcome.contributions["satellite"]] = False
-    return int(is_missed.sum())
+    return np.asarray(is_missed)

@@ -1,4 +1,4 @@
-"""The rows of rounds.csv and transfers.csv. docs/run-directory.md explains the columns."""
+"""The rows of a run's tables. docs/run-directory.md and docs/cli.md explain the columns."""
 
 from typing import NamedTuple
 
@@ -8,15 +8,37 @@ from orbital_rebalancer.records.transfers import ROW_BITS, get_spans
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 
 
+class EpochRow(NamedTuple):
+    """A committed epoch."""
+
+    epoch: int
+    leader: str
+    start_s: float
+    mission_time_s: float
+    ground_time_s: float
+    energy_wh: float
+    round: int | None
+    contributor_count: int
+    sample_count: int
+    training_loss: float | None
+    moved_tile_count: int
+    """Handed off in this epoch."""
+    has_failed: bool
+    is_after_result: bool
+
+
 class RoundRow(NamedTuple):
-    """A model version, with the rounds since the previous one."""
+    """A round, or a model version with the rounds since the previous one.
+
+    The fields of the model are None for a round that became no version.
+    """
 
     round: int
     epoch: int
     mission_time_s: float
     duration_s: float
-    validation_accuracy: float
-    min_class_recall: float
+    validation_accuracy: float | None
+    min_class_recall: float | None
     contributor_count: int
     eligible_count: int
     sample_count: int
@@ -26,7 +48,7 @@ class RoundRow(NamedTuple):
     epoch_wall_s: float
     algorithm: str
     training_loss: float | None
-    model_version: int
+    model_version: int | None
     missed_update_count: int
     leader: str
 

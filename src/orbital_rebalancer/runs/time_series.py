@@ -7,6 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import CONTRIBUTION, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.account.tile_account import compute_tile_flows
 from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.fault_history import read_parcel_hops
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
@@ -41,28 +42,16 @@ class LinkColumns(NamedTuple):
     model_bits: FloatArray
 
 
-def count_handoffs(epoch: LoggedEpoch) -> tuple[IntArray, IntArray]:
-    """Return the tiles that each satellite has sent and received by the handoffs of epoch."""
-    commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
-    transfers = epoch.previous.ledger.add_plan(epoch.plans[0]).find_transfers(
-        commit.get_handoff_ids()
-    )
-    delivered_counts = commit.handoffs["stop"] - commit.handoffs["first"]
-    return (
-        _sum_counts(transfers["source"], delivered_counts, satellite_count),
-        _sum_counts(transfers["target"], delivered_counts, satellite_count),
-    )
-
-
 def compute_satellite_columns(epoch: LoggedEpoch, batteries: BatterySeries) -> SatelliteColumns:
     commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
-    outcome = commit.get_round()
+    outcome, flows = commit.get_round(), compute_tile_flows(epoch)
     contributions = outcome.contributions if outcome else np.empty(0, CONTRIBUTION)
     return SatelliteColumns(
         np.arange(satellite_count),
         *batteries.compute_levels(commit),
         epoch.committed.ownership.counts[0].sum(axis=1),
-        *count_handoffs(epoch),
+        flows.sent_tile_count,
+        flows.received_tile_count + flows.restored_tile_count,
         _sum_counts(contributions["satellite"], contributions["sample_count"], satellite_count),
         commit.silent,
     )
