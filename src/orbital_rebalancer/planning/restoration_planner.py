@@ -48,6 +48,8 @@ class RestorationPlanner:
         draft = draft.add_probes(world, snapshot)
         forest, budgets_wh = draft.forest, SPENDABLE_ENERGY_SHARE * draft.margins_wh
         state = build_routing_state(snapshot, forest, np.zeros(count, np.int64), budgets_wh)
+        # A refused plan brings no report, so all of its uplinks would be charged.
+        state.missing_counts[list(snapshot.possibly_leased)] = 0
         # Tiles that arrive before the report need no further epoch for their handoff.
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
         schedule = draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state))
@@ -69,7 +71,8 @@ class RestorationPlanner:
         scenario = self._scenario
         rate_bps = get_ground_rate(self._world, self._world.uplink_rate_bps, is_uplink=True)
         tile_s = 8 * scenario.data.tile_bytes / rate_bps
-        duration_s = min(MIN_EPOCH_S + tile_s * int(snapshot.missing_counts.sum()), MAX_EPOCH_S)
+        tile_count = int(np.delete(snapshot.missing_counts, snapshot.possibly_leased, 0).sum())
+        duration_s = min(MIN_EPOCH_S + tile_s * tile_count, MAX_EPOCH_S)
         if self._target_s is not None:  # a satellite may stay silent until the horizon
             backoff_s = min(BACKOFF_SHARE * (snapshot.time_s - self._target_s), MAX_WAIT_S)
             duration_s = max(duration_s, backoff_s)

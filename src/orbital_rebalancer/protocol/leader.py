@@ -171,7 +171,8 @@ class Leader:
         if self._stopping.awaits_only_tiles:
             target_s = committed.version_s if self._stopping.is_restoring else None
             planner = self._get_restoration_planner(target_s)
-            return prepare_epoch(planner, committed, config.read_clock_s)
+            build_snapshot = self._stopping.build_restoration_snapshot
+            return prepare_epoch(planner, committed, config.read_clock_s, build_snapshot)
         if lookahead is not None:
             # Mispredictions come in series, and each speculative plan would delay the correct one.
             self._is_speculative = not lookahead.has_mispredicted

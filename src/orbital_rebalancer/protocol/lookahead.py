@@ -44,11 +44,14 @@ class SpeculativePlan:
 
 
 def prepare_epoch(
-    planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
+    planner: EpochPlanner,
+    committed: CommittedState,
+    read_clock_s: Callable[[], float],
+    build_snapshot: Callable[[CommittedState], PlannerInput] = CommittedState.build_snapshot,
 ) -> SpeculativePlan:
     """Plan the epoch after committed. The clock is read for the statistics only."""
     started_s = read_clock_s()
-    schedule = planner.schedule_epoch(committed.build_snapshot())
+    schedule = planner.schedule_epoch(build_snapshot(committed))
     plan = build_plan(committed, schedule, read_clock_s() - started_s)
     parts = build_parts(plan, committed, committed.ledger.add_plan(plan), committed.levels_wh)
     return SpeculativePlan(committed, plan, parts)

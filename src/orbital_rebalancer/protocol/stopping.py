@@ -5,12 +5,14 @@ import re
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, Ranges
 from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals, list_reclaimable
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
 from orbital_rebalancer.training.plateau import PlateauDetector, VersionResult
@@ -49,6 +51,8 @@ class StoppingRule:
         """Without an archive, the satellites that may hold an unlisted copy of a missing tile."""
         self._lost_copies: set[tuple[int, int, int]] = set()
         """The rows of list_reclaimable that their holders have reported without."""
+        self._possibly_leased: BoolArray = np.zeros_like(committed.silent)
+        """The satellites that have not reported to the ground since the last lease."""
         self._restoration_start_clock_s: float | None = None
         self._absent_since_s: dict[int, float] = {}
         self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
@@ -74,7 +78,17 @@ class StoppingRule:
         """Whether the next epoch only polls and restores: after the target, or without any tile."""
         committed = self._committed
         has_tiles = committed.has_archive or committed.ownership.counts[0].any()
-        return self.is_restoring or (not has_tiles and bool(self._find_awaited_satellites()))
+        return self.is_restoring or (not has_tiles and self.awaits_satellites)
+
+    @property
+    def awaits_satellites(self) -> bool:
+        """Whether the job needs a further report, or a restoration, before it finishes."""
+        return bool(self._find_awaited_satellites())
+
+    def build_restoration_snapshot(self, committed: CommittedState) -> PlannerInput:
+        """Return the snapshot of committed for an epoch that only polls and restores."""
+        possibly_leased = tuple(np.flatnonzero(self._possibly_leased).tolist())
+        return replace(committed.build_snapshot(), possibly_leased=possibly_leased)
 
     def note_absent_satellites(self, satellites: set[int]) -> None:
         """satellites are down for a reason outside the mission, such as a failed host."""
@@ -128,6 +142,7 @@ class StoppingRule:
             self._unreported |= commit.silent & ~previous.silent
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete
+        self._possibly_leased &= ~commit.reported | (commit.leader is not None)
         for satellite, (epoch, _) in list(self._provisional_losses.items()):
             if is_complete[satellite] and epoch <= commit.epoch:
                 del self._provisional_losses[satellite]
@@ -146,7 +161,7 @@ class StoppingRule:
 
     def add_change_of_leader(self, committed: CommittedState) -> None:
         """committed is the state after a Lease or a Succession."""
-        self._committed = committed
+        self._committed, self._possibly_leased = committed, np.ones_like(committed.silent)
 
     def _add_version(self, model: ModelVersion, reported: BoolArray) -> None:
         """reported holds the satellites whose last report is as recent as model."""
@@ -180,7 +195,7 @@ class StoppingRule:
             if self._restoration_start_clock_s is None:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
-            if not self._find_awaited_satellites():
+            if not self.awaits_satellites:
                 reason = "a host is absent" if committed.has_archive else "ground.archive = false"
                 return self.build_stop("reached", reason)
             if read_clock_s() - self._restoration_start_clock_s >= timeout_s:

@@ -61,6 +61,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
     unrestorable_counts: IntArray | None = None
     """Per satellite, the missing tiles without an archive. They need storage if they come back."""
+    possibly_leased: tuple[int, ...] = ()
+    """The satellites that an epoch of an ended lease may still occupy. They would refuse a plan."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

@@ -84,6 +84,8 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     next_arrival_s: float
     withdrawn: list[bytes] = []
     """The head_hash of each report that is not to be committed, because its fork has conceded."""
+    busy_until_s: float = 0.0
+    """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
     required_wh: float = 0.0
     """The Notice.limit_wh that the leader needs to go on."""
     total_wh: float | None = None

@@ -297,7 +297,9 @@ class LeaseManager:
             state.withdrawn.remove(bundle.head_hash)
             return
         if bundle.leader is None:
-            state.due_s = self._courier.time_s if is_current and state.is_stopping else state.due_s
+            if is_current and state.is_stopping and isinstance(bundle, Heartbeat):
+                free_s = bundle.busy_until_s if self._log.stopping.awaits_satellites else 0.0
+                state.due_s = max(self._courier.time_s, free_s)
             return
         if not is_current and bundle.lease in self._ledger.list_unsettled():
             _, request_s = state.former_leaders.get(bundle.lease, (0, 0.0))

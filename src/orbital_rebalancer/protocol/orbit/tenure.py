@@ -139,6 +139,7 @@ class LeaderOutbox:
     def confirm_stop(self, knows_total: bool) -> Effects[None]:
         """Send the last bundle of this fork."""
         heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, total_wh=0.0)
+        heartbeat = replace(heartbeat, busy_until_s=self._replica.state.time_s)
         routing = yield from self._courier.route_bundle(
             self._ground, heartbeat, self._replica.state
         )
