@@ -8,7 +8,7 @@ import signal
 import pytest
 from cli_runner import run_json_command
 from cluster.test_log_identity import ENVIRONMENT, SETTINGS, start_hosts, wait_for_exits
-from cluster_support import GATE_EPOCH, SATELLITE_COUNT, stop_launchers
+from cluster_support import GATE_EPOCH, stop_launchers
 from etcd_support import SECRET
 
 from orbital_rebalancer.records.history import LoadDebited
@@ -72,7 +72,7 @@ def test_coordinator_of_an_earlier_job_stores_no_debit(etcd_settings, tmp_path):
 def test_only_a_restored_host_discards_its_gauges(start_host, tmp_path):
     def restart_alone():
         start_host(1, ORBIT_JOB | {"cluster.stall_timeout_s": 1}).wait(exit_status=3)
-        return read_gauges(directory, SATELLITE_COUNT)
+        return read_gauges(directory)
 
     directory = tmp_path / "host-1"
     for epoch in 2, GATE_EPOCH + 3:
@@ -80,7 +80,7 @@ def test_only_a_restored_host_discards_its_gauges(start_host, tmp_path):
         launchers[0].advance_to_epoch(epoch)
         stop_launchers(launchers, signal.SIGINT)
         shutil.copytree(directory, tmp_path / f"backup-{epoch}")
-    expected = read_gauges(directory, SATELLITE_COUNT)
+    expected = read_gauges(directory)
     assert restart_alone() == expected != {}
     # The history files of the later starts survive a copy over the directory.
     shutil.copytree(tmp_path / "backup-2", directory, dirs_exist_ok=True)

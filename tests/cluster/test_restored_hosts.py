@@ -19,14 +19,12 @@ from cluster.test_log_identity import (
 )
 from cluster_support import (
     GATE_EPOCH,
-    SATELLITE_COUNT,
     SCENARIO,
     build_options,
     stop_launchers,
     write_faults,
 )
 
-from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries
 
 EXTENSION = "--set=training.horizon_s=250"
@@ -72,16 +70,6 @@ def test_restored_host_zero_approves_no_later_horizon(start_host, resume_host):
     refused, *_ = [resume_host(path, "--set=training.horizon_s=700") for path in paths]
     refused.wait(exit_status=2)
     assert "without the battery gauge of sat0" in refused.read_stderr()
-
-
-def test_gauge_of_an_earlier_start_is_discarded(start_host):
-    directory = run_until_epoch(start_host, ORBIT_JOB, 2)[1]
-    start_id = (directory / "last-start").read_text()
-    run_until_epoch(start_host, ORBIT_JOB, GATE_EPOCH + 1)
-    (directory / "last-start").unlink()
-    (directory / "last-start").write_text(start_id)  # The gauges lack no plan of the log.
-    start_host(1, ORBIT_JOB | {"cluster.stall_timeout_s": 1}).wait(exit_status=3)
-    assert read_gauges(directory, SATELLITE_COUNT) == {}
 
 
 def test_finish_after_an_interrupted_reopening_keeps_the_inventories(start_host, resume_host):

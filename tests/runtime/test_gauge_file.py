@@ -25,7 +25,7 @@ def read_durable_gauge(tmp_path, tmp_path_factory, monkeypatch):
 
     def read_gauge(satellite):
         has_name = GAUGE_FILE_NAME in durable_names
-        return GaugeFile(durable_directory, satellite).read_gauge() if has_name else None
+        return GaugeFile(durable_directory, satellite, 1).read_gauge() if has_name else None
 
     monkeypatch.setattr(os, "fsync", sync_descriptor)
     monkeypatch.setattr(os, "fdatasync", sync_descriptor)
@@ -33,7 +33,7 @@ def read_durable_gauge(tmp_path, tmp_path_factory, monkeypatch):
 
 
 def test_each_debit_survives_a_power_loss(tmp_path, read_durable_gauge):
-    gauge_file = GaugeFile(tmp_path, 3)
+    gauge_file = GaugeFile(tmp_path, 3, 1)
     for gauge in Gauge(0.0, 60.0), Gauge(10.0, 59.0), Gauge(10.0, 58.5):
         gauge_file.write_gauge(gauge)
         assert read_durable_gauge(3) == gauge
@@ -43,11 +43,11 @@ def test_each_debit_survives_a_power_loss(tmp_path, read_durable_gauge):
 def test_debit_is_synced_again_after_an_incomplete_write(
     tmp_path, read_durable_gauge, monkeypatch, is_restarted
 ):
-    gauge_file, gauge = GaugeFile(tmp_path, 0), Gauge(10.0, 59.0)
+    gauge_file, gauge = GaugeFile(tmp_path, 0, 1), Gauge(10.0, 59.0)
     gauge_file.write_gauge(Gauge(0.0, 60.0))
     with monkeypatch.context() as patch:
         patch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "I/O error")))
         with pytest.raises(OSError, match="I/O error"):
             gauge_file.write_gauge(gauge)
-    (GaugeFile(tmp_path, 0) if is_restarted else gauge_file).write_gauge(gauge)
+    (GaugeFile(tmp_path, 0, 1) if is_restarted else gauge_file).write_gauge(gauge)
     assert read_durable_gauge(0) == gauge

@@ -92,11 +92,6 @@ class RunDirectory:
         return self.root / "replicated-debits.jsonl"
 
     @property
-    def last_start(self) -> Path:
-        """On one of several hosts, the HostStarted.start_id of its satellites' last start."""
-        return self.root / "last-start"
-
-    @property
     def log_id(self) -> Path:
         """On one of several hosts, the first leader of the log that its coordinator last joined."""
         return self.root / "log-id"

@@ -36,7 +36,7 @@ def has_changed_limits(job: Job, log: StoppedLog) -> bool:
 def validate_limits(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None:
     """Raise InputError if the limits of job, in place of those in previous, would break P4."""
     host_index, training = log.deployment.host_index, job.scenario.training
-    gauges = read_gauges(log.directory.root, job.world.satellite_count)
+    gauges = read_gauges(log.directory.root)
     if host_index == 0 and len(log.deployment.hosts) > 1:
         if log.has_approved_limits(get_stopping_limits(training)):
             return

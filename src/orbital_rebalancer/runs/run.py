@@ -169,7 +169,7 @@ def launch_host(
             log.discard_stale_gauges()
         if options.host_index > 0 and mode != "finish":
             has_new_limits = has_started and has_changed_limits(job, log)
-            gauges = read_gauges(directory.root, job.world.satellite_count)
+            gauges = read_gauges(directory.root)
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits, gauges):
                 hand_over_after_restart(job, log)
                 return publish_host_summary(directory, options.host_index)

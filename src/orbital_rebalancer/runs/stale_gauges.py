@@ -1,4 +1,4 @@
-"""Discards the battery gauges that a host's restored backup has rolled back (P4).
+"""Discards the battery gauges that a restored backup has rolled back (P4).
 
 After a lease, a plan's level is only an estimate, so it cannot correct such a gauge.
 """
@@ -11,7 +11,7 @@ from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import list_debiting_satellites, read_debits
-from orbital_rebalancer.runtime.gauge_file import initialize_gauges, read_gauges
+from orbital_rebalancer.runtime.gauge_file import StoredGauge, read_stored_gauges, write_gauges
 from orbital_rebalancer.runtime.history_writer import get_start_id
 
 _Debit = tuple[int, str | tuple[int, int], float]
@@ -30,23 +30,24 @@ def _list_reported_debits(payloads: Iterable[bytes], satellites: list[int]) -> I
                 yield satellite, (record.epoch, 0), times_s[record.epoch]
 
 
-def _find_overwritten_satellites(directory: RunDirectory, host_index: int) -> set[int]:
-    """If a backup was copied over directory, return the satellites with debits of later starts."""
-    if not directory.last_start.exists():
-        return set()
-    start_id = int(directory.last_start.read_text())
+def _find_overwritten_satellites(
+    directory: RunDirectory, host_index: int, slots: dict[int, StoredGauge]
+) -> set[int]:
+    """Return the satellites that recorded a debit in a later start than the one of their gauge."""
+    start_ids = {satellite: slot.start_id for satellite, slot in slots.items() if slot.start_id}
+    oldest_id = min(start_ids.values(), default=math.inf)
     return {
         satellite
         for path, index in list_history_files(directory).items()
-        if index == host_index and get_start_id(path) > start_id
+        if index == host_index and get_start_id(path) > oldest_id
         for satellite in list_debiting_satellites(directory, path.name)
+        if get_start_id(path) > start_ids.get(satellite, math.inf)
     }
 
 
 def discard_stale_gauges(
     directory: RunDirectory,
     host_index: int,
-    satellites: range,
     payloads: Iterable[bytes],
     replicated_debits: Iterable[LoadDebited],
 ) -> None:
@@ -54,7 +55,8 @@ def discard_stale_gauges(
 
     Its satellite then assumes that it has no spare energy, as on a replaced host.
     """
-    gauges = read_gauges(directory.root, satellites.stop)
+    slots = read_stored_gauges(directory.root)
+    gauges = {satellite: slot.gauge for satellite, slot in slots.items()}
     debits = [*_list_reported_debits(payloads, list(gauges))]
     debits += ((event.satellite, event.key, event.loads[-1][1]) for event in replicated_debits)
     later_keys = {
@@ -71,7 +73,5 @@ def discard_stale_gauges(
         or min(recorded[satellite, key], default=(0.0,))[0] < gauges[satellite].time_s
     }
     stale = {satellite for satellite, _ in later_keys - included_keys}
-    if stale := (stale | _find_overwritten_satellites(directory, host_index)) & gauges.keys():
-        for satellite in stale:
-            del gauges[satellite]
-        initialize_gauges(directory.root, gauges)
+    if stale := stale | _find_overwritten_satellites(directory, host_index, slots):
+        write_gauges(directory.root, {key: slots[key] for key in slots.keys() - stale})

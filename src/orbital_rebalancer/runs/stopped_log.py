@@ -232,20 +232,21 @@ class StoppedLog:
             return msgspec.msgpack.decode(file.read(), type=dict[int, Gauge])
 
     def discard_stale_gauges(self) -> None:
-        """On one of several hosts, compare the gauges with the log. See runs/stale_gauges.py."""
+        """Compare the gauges with the log and the history. See runs/stale_gauges.py."""
 
         def compare_gauges(log: Any) -> None:
-            payloads = (entry.payload for entry in log.read_entries())
-            debits = (msgspec.json.decode(line, type=LoadDebited) for line in log.read_debits())
+            payloads: Iterator[bytes] = (entry.payload for entry in log.read_entries())
+            lines = log.read_debits() if len(self.deployment.hosts) > 1 else ()
+            debits = (msgspec.json.decode(line, type=LoadDebited) for line in lines)
+            if not log.get_length():
+                payloads = read_stored_payloads(self.directory)
             try:
-                discard_stale_gauges(
-                    self.directory, self.deployment.host_index, self.satellites, payloads, debits
-                )
+                discard_stale_gauges(self.directory, self.deployment.host_index, payloads, debits)
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
 
-        if len(self.deployment.hosts) > 1 and self.scenario.training.aggregator != "ground":
+        if self.scenario.training.aggregator != "ground":
             self._use_log(compare_gauges)
 
     def fork_log(self, run_name: str) -> "StoppedLog":

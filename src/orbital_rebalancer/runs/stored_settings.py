@@ -75,7 +75,6 @@ def _remove_unstarted_run(directory: RunDirectory) -> None:
     shutil.rmtree(directory.root / MODULE_RECORD_DIRECTORY, ignore_errors=True)
     for path in (
         directory.root / GAUGE_FILE_NAME,
-        directory.last_start,
         directory.log_id,
         directory.world,
         directory.contacts,

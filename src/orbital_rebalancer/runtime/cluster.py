@@ -21,7 +21,7 @@ from orbital_rebalancer.base.errors import (
     InputError,
     ViolationError,
 )
-from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.scratch import reserve_huge_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
@@ -33,7 +33,7 @@ from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import Progress, StopRun
 from orbital_rebalancer.runtime.election import build_empty_hosts_error
-from orbital_rebalancer.runtime.gauge_file import initialize_gauges
+from orbital_rebalancer.runtime.gauge_file import StoredGauge, write_gauges
 from orbital_rebalancer.runtime.history_handover import delete_handovers, write_history_handover
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import (
@@ -220,21 +220,21 @@ def has_executed_plans(directory: RunDirectory, satellites: range) -> bool:
 def _prepare_stores(host: Host, is_fresh: bool) -> None:
     """Provision the stores and gauges if is_fresh. Neither is regenerated after that."""
     satellites, checksum_sums = host.satellites, None
+    index, start_id = host.topology.host_index, get_start_id(host.history_path)
     if is_fresh:
         directories = map(host.directory.get_satellite_directory, satellites)
         shutil.rmtree(host.directory.satellites, ignore_errors=True)
         paths = [directory / get_segment_name(0) for directory in directories]
         result = provision_segments(host.job.archive, satellites, paths)
         checksum_sums = result.checksum_sums.sum(axis=0).tolist()
-        gauges = {satellite: host.job.build_initial_gauge(satellite) for satellite in satellites}
-        initialize_gauges(host.directory.root, gauges)
+        gauges = {
+            satellite: StoredGauge(host.job.build_initial_gauge(satellite), start_id)
+            for satellite in satellites
+        }
+        write_gauges(host.directory.root, gauges)
         host.stale_releases_path.unlink(missing_ok=True)
     remove_inventory(host.directory, host.topology.host_index)
     history = HistoryWriter(host.history_path)
-    index, start_id = host.topology.host_index, get_start_id(host.history_path)
-    if host.topology.host_count > 1:
-        publish_file(host.directory.last_start, [str(start_id).encode()])
-        sync_path(host.directory.root)
     history.record(
         HostStarted(
             FORMAT_VERSION, index, satellites.start, satellites.stop, checksum_sums, start_id

@@ -41,7 +41,7 @@ from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
 from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReport, DebitReporter
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
-from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.shared_arrays import share_array
@@ -82,7 +82,7 @@ class SatelliteProcess:
         )
         stale_releases = StaleReleaseFile(host.stale_releases_path)
         config = replace(config, read_stale_releases=stale_releases.read_tiles)
-        gauge = GaugeFile(host.directory.root, satellite)
+        gauge = GaugeFile(host.directory.root, satellite, get_start_id(host.history_path))
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(job.build_leader_config, 0)
         if host.workers is not None:
