@@ -22,7 +22,7 @@ LEGACY_PROGRAM = """
 import runpy
 from orbital_rebalancer.base.legacy_readers import select_readers
 
-with select_readers(is_legacy=True):
+with select_readers(3):
     runpy.run_module("orbital_rebalancer", run_name="__main__")
 """
 
@@ -92,7 +92,7 @@ def test_run_of_format_2_continues_without_its_orientation_tags(tmp_path):
     with tarfile.open(Path(__file__).with_name("version-2-rotated.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     directory = tmp_path / "project/run"
-    with select_readers(is_legacy=True):  # A run of format 3 has cached the rotated images.
+    with select_readers(3):  # A run of format 3 has cached the rotated images.
         load_dataset(load_scenario(tmp_path / "project/scenario.toml"))
     round_count = run_json_command("status", directory)["round_count"]
     for horizon_s in (6, 12):  # The second extension follows the migration.

@@ -164,3 +164,13 @@ def test_migration_keeps_the_accepted_horizon_for_an_interrupted_extension(runs)
     directory.scenario.unlink()
     directory.scenario.write_text(format_scenario(extended))
     assert read_accepted_settings(directory)["training.horizon_s"] == expected_s
+
+
+@pytest.mark.parametrize("format_version", [7])
+@pytest.mark.parametrize("command", ["status", "resume"])
+def test_run_of_an_unreleased_format_is_refused_without_a_change(runs, command):
+    path = runs / "killed/run.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 5}))
+    files = read_files(path.parent)
+    assert "development version" in run_command(command, path.parent, exit_status=2).stderr
+    assert read_files(path.parent) == files

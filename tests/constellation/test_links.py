@@ -179,7 +179,7 @@ def test_rows_of_a_slow_downlink_hold_the_model(create_world):
 
     assert measure_longest_row(5e5) > 8e8 / 5e5
     assert measure_longest_row(5e6) <= MAX_ROW_S
-    with select_readers(is_legacy=False, has_legacy_geometry=True):
+    with select_readers(3):
         assert measure_longest_row(5e5) <= MAX_ROW_S
 
 

@@ -275,7 +275,7 @@ def test_contradicting_column_in_another_unit_is_refused(header, cell):
     path = write_text(f"{HEADER},{header}\ngs0,A,0,9,1e9,\ngs0,B,0,400,1e9,{cell}\n")
     with pytest.raises(InputError, match=rf"table.csv, row 3: .*{re.escape(header)}.*'{cell}'"):
         read_contacts_csv(path)
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         assert read_contacts_csv(path).rates_bps.tolist() == [1e9, 1e9]
 
 
@@ -310,7 +310,7 @@ def write_omm(record, file_format):
 def test_omm_keywords_are_case_insensitive(file_format):
     path = write_omm(OMM | {"Bstar": "0.002"}, file_format)
     assert read_element_sets(path)[0].bstar == 0.002
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         assert read_element_sets(path)[0].bstar == 0
     assert read_element_sets(write_omm(OMM, file_format))[0].bstar == 0
     with pytest.raises(InputError, match="TIME_SYSTEM"):
@@ -330,7 +330,7 @@ def test_ion_command_is_selected_by_its_first_letter():
     contacts = read_contact_list(write_text(text.partition("quit")[0], "plan.txt"), None)
     assert (*contacts.starts_s, *contacts.light_times_s) == (5, 3)
     assert read_ion(path := write_text(text, "plan.ionrc"), None).starts_s.tolist() == [5]
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         assert read_ion(path, None).starts_s.tolist() == [20]
     with pytest.raises(InputError, match="line 2: changing or deleting"):
         read_ion(write_text("a contact +5 +9 1 2 9\ndelete contact +5 1 2", "plan.ionrc"), None)

@@ -96,7 +96,7 @@ def test_class_depth_merges_spellings_and_skips_unlabelled_images(unlabelled):
     with pytest.raises(InputError, match=r"data\.class_depth"):
         label_directories([*expected, unlabelled])
     assert label_directories([*expected, unlabelled], 2)[0] == expected
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert len(set(label_directories([*expected, unlabelled], 2)[0].values())) == 5
 
 
@@ -133,7 +133,7 @@ def test_stored_run_keeps_its_inferred_classes(extra):
     names = [f"{path}/0.png" for path in ("train/A", "train/B", "test/a", "test/b")] + extra.split()
     with pytest.raises(InputError, match="ambiguous"):
         find_classes(Path("source"), names, [])
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert find_classes(Path("source"), names, [])["test/a/0.png"] == "A"
 
 
@@ -185,7 +185,7 @@ def test_dates_below_a_class_with_a_split_word_do_not_become_classes(tmp_path, d
     with pytest.raises(InputError, match="test_site may be a split or a class"):
         find_classes(tmp_path, names, [])
     assert find_classes(tmp_path, names, [], 1) == {name: name.split("/")[0] for name in names}
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         assert set(find_classes(tmp_path, names, []).values()) == {"2020", "2021"}
 
 
@@ -194,7 +194,7 @@ def test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs(tmp_path):
         (tmp_path / name).mkdir(parents=True, exist_ok=True)
         Image.new("L", (8, 8), 10 * index).save(tmp_path / name / f"{index}.png")
     scenario = load_scenario(overrides={"data.source": str(tmp_path)})
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         assert load_dataset(scenario).spec.class_names == ("2020", "2021")
     with pytest.raises(InputError, match="test_site may be a split or a class"):
         load_dataset(scenario)

@@ -109,7 +109,7 @@ def test_omitted_segments_of_a_sparse_geotiff_have_no_data(tmp_path, dtype, noda
     with rasterio.open(path := tmp_path / "a.tif", "w", "GTiff", 32, 32, 1, **options) as file:
         file.write(np.ones((1, 16, 32), dtype), window=((0, 16), (0, 32)))
     assert read_image(path).is_missing.sum((1, 2)).tolist() == [0] * 16 + [32] * 16
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         assert not read_image(path).is_missing.any()
 
 
@@ -132,7 +132,7 @@ def test_sidecar_nodata_of_a_palette_image_is_an_index(tmp_path, driver, suffix)
     assert np.array_equal(pixels, colors[indices])
     with rasterio.open(path) as file:
         assert (is_missing == np.atleast_3d(file.read_masks(1) == 0)).all()
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         assert np.array_equal(read_image(path).is_missing, pixels == 1)
 
 
@@ -143,7 +143,7 @@ def test_big_endian_24_bit_tiff_is_refused_unless_a_run_has_used_it(build_scenar
         with rasterio.open(directory / f"{index}.tif", "w", "GTiff", 20, 20, 4, **options) as file:
             file.write(image.transpose(2, 0, 1))
     scenario = build_scenario(source=tmp_path / "source")
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         load_dataset(scenario)  # A new run must not use this cache entry.
     with pytest.raises(InputError, match=r"\d\.tif.*ambiguous.*24-bit"):
         load_dataset(scenario)
@@ -169,7 +169,7 @@ def test_sidecar_nodata_refers_to_stored_samples(tmp_path, driver, nodata, optio
         expected = np.atleast_3d(file.read_masks(1) == 0)
     assert expected.any()
     assert np.array_equal(read_image(path).is_missing, expected)
-    with select_readers(is_legacy=False, predates_format_6=True):
+    with select_readers(3):
         assert not read_image(path).is_missing.any()
 
 
@@ -184,5 +184,5 @@ def test_sidecar_nodata_replaces_the_tag_in_its_own_bands(tmp_path, tag_nodata, 
     with rasterio.open(path) as file:
         expected = file.read_masks().transpose(1, 2, 0) == 0
     assert np.array_equal(read_image(path).is_missing, expected)
-    with select_readers(is_legacy=False, predates_format_7=True):
+    with select_readers(3):
         assert read_image(path).is_missing.sum() > expected.sum()

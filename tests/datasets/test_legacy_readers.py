@@ -33,7 +33,7 @@ def count_missing_samples(image):
     ],
 )
 def test_no_data_samples(image, legacy_count, expected_count):
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert count_missing_samples(image) == legacy_count
     assert count_missing_samples(image) == expected_count
 
@@ -41,7 +41,7 @@ def test_no_data_samples(image, legacy_count, expected_count):
 def test_jpeg_mask_is_ignored():
     content = imagecodecs.jpeg8_encode(COLORS)
     content += imagecodecs.zlib_encode(bytes(32)) + len(content).to_bytes(4, "little")
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert count_missing_samples(decode_image(content)) == 0
     assert count_missing_samples(decode_image(content)) == COLORS.size
 
@@ -53,7 +53,7 @@ def test_names_in_a_unix_zip_are_decoded_as_cp437(tmp_path):
             archive.writestr(name, image_file.getvalue())
     (path := tmp_path / "a.zip").write_bytes(file.getvalue().replace(b"For__t", "Forêt".encode()))
     for is_legacy, expected in ((True, "For├¬t"), (False, "Forêt")):
-        with select_readers(is_legacy), open_source(path, None) as listing:
+        with select_readers(3 if is_legacy else None), open_source(path, None) as listing:
             assert listing.labels == [expected, "River"]
 
 
@@ -65,7 +65,7 @@ def test_ambiguous_workbook_is_read(tmp_path, row, merged_range):
     if merged_range:
         workbook.active.merge_cells(merged_range)
     workbook.save(path := tmp_path / "a.xlsx")
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         cells = read_table(path, ["satellite"]).get_text("River")
     assert list(cells) == (["2", ""] if merged_range else ["2"])
     with pytest.raises(InputError, match="ambiguous"):
@@ -74,7 +74,7 @@ def test_ambiguous_workbook_is_read(tmp_path, row, merged_range):
 
 def test_text_column_sets_the_decimal_mark(tmp_path):
     (path := tmp_path / "a.csv").write_text("source;start_s\n1.1;2.000\n")
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert read_table(path, ["source", "start_s"]).get_numbers("start_s").tolist() == [2]
     with pytest.raises(InputError, match="ambiguous"):
         read_table(path, ["source", "start_s"]).get_numbers("start_s")

@@ -94,7 +94,7 @@ def test_named_subdirectories_need_class_depth_unless_the_run_was_stored(directo
         list_classes(directories)
     names = [f"{directory}/0.png" for directory in directories.split()]
     assert set(find_classes(Path("source"), names, [], class_depth=1).values()) == {"A", "B"}
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert list_classes(directories) == ["A", "B"]
 
 
@@ -241,7 +241,7 @@ def test_selected_bands_need_equal_band_counts(build_scenario, tmp_path, band_co
     message = rf"01\.tif has {band_counts[1]} bands, but .*00\.tif has {band_counts[0]}"
     with pytest.raises(InputError, match=message):
         load_dataset(scenario)
-    with select_readers(is_legacy=True):  # A stored run resumes, with the same model metadata.
+    with select_readers(3):  # A stored run resumes, with the same model metadata.
         assert not load_dataset(scenario).spec.source_band_count
 
 
@@ -283,5 +283,5 @@ def test_png_with_a_zeroed_tail_is_refused(mode):
     assert decode_image(content + bytes(100)).pixels.any()
     with pytest.raises(ValueError, match=r"corrupt PNG.*checksum"):
         decode_image(corrupt)
-    with select_readers(is_legacy=True):
+    with select_readers(3):
         assert decode_image(corrupt).pixels.any()

@@ -30,12 +30,12 @@ def test_restart_after_a_diverged_commit_finishes_the_job(tmp_path, monkeypatch)
 def test_upgrade_in_the_first_epoch_of_a_lease_starts_no_fork(tmp_path, monkeypatch):
     cluster = build_cluster(build_mesh_job(tmp_path, **{"training.horizon_s": 40}))
     with monkeypatch.context() as patch:
-        patch.setattr(orbit_leader, "Succession", partial(Succession, format_version=6))
+        patch.setattr(orbit_leader, "Succession", partial(Succession, format_version=7))
         wrap_function(patch, orbit_leader, "build_plan")(
-            lambda original, *arguments: replace(original(*arguments), format_version=6)
+            lambda original, *arguments: replace(original(*arguments), format_version=7)
         )
         while len(list_records(cluster, Plan)) < 2:
             cluster.run_step()
     restart_and_finish_job(cluster)
-    assert [record.format_version for record in list_records(cluster, Succession)] == [6]
+    assert [record.format_version for record in list_records(cluster, Succession)] == [7]
     assert len(list_records(cluster, Plan)) == len(list_records(cluster, Commit))

@@ -112,9 +112,9 @@ def test_check_counts_the_missed_updates_of_a_satellite_that_received_its_tiles(
     assert check_edited_summary(tmp_path, summary) == ["summary-mismatch"]
 
 
-def test_check_applies_no_rule_of_format_5_to_a_later_log(tmp_path):
+def test_check_applies_no_rule_of_format_3_to_a_later_log(tmp_path):
     summary = run_chain(tmp_path, "ground", ["0,9000"], "20,crash,sat2,9000").summary
-    half_count = summary["missed_update_count"] // 2  # Format 5 counted sat2, but not sat3.
+    half_count = summary["missed_update_count"] // 2  # Format 3 counted sat2, but not sat3.
     for count in half_count, half_count + 1:
-        edited = summary | {"format_version": 5, "missed_update_count": count}
+        edited = summary | {"format_version": 3, "missed_update_count": count}
         assert check_edited_summary(tmp_path, edited) == ["summary-mismatch"]

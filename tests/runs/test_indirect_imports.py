@@ -86,7 +86,7 @@ def test_resume_accepts_a_module_that_an_earlier_launch_did_not_record(tmp_path)
     arguments = "resume", tmp_path / "output", "--set=training.horizon_s=4"
     path.write_text(json.dumps(identity))
     assert "has been added" in run_command(*arguments, exit_status=2).stderr
-    path.write_text(json.dumps(identity | {"format_version": 4}))
+    path.write_text(json.dumps(identity | {"format_version": 3}))
     run_command(*arguments, exit_status=3)
 
 
@@ -97,7 +97,7 @@ def test_resume_of_an_earlier_run_refuses_a_module_added_on_pythonpath(tmp_path,
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "library"), prepend=":")
     run_command("run", *arguments, exit_status=3)
     identity = json.loads((path := tmp_path / "output/run.json").read_text())
-    path.write_text(json.dumps(identity | {"format_version": 4}))
+    path.write_text(json.dumps(identity | {"format_version": 3}))
     (tmp_path / "library/local_settings.py").touch()
     result = run_command("resume", path.parent, "--set=training.horizon_s=4", exit_status=2)
     assert "local_settings.py has been added" in result.stderr

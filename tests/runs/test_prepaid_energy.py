@@ -67,7 +67,7 @@ def test_check_refuses_a_value_that_includes_later_hops(run_path, key):
         "min_reserve_margin_wh": summary["logged_reserve_margin_wh"],
     }
     try:
-        path.write_text(json.dumps(summary | {key: values[key], "format_version": 6}))
+        path.write_text(json.dumps(summary | {key: values[key], "format_version": 3}))
         assert orbital.check(run_path).verdict == "violated"
     finally:
         path.write_text(text)

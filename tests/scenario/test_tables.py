@@ -144,7 +144,7 @@ def test_fault_target_that_is_a_keyword_and_a_node_is_refused(write_csv, name):
     path = write_csv(f"{header}1,crash,{name},1")
     with pytest.raises(InputError, match=f"row 2: target '{name}' is both"):
         read_faults(path, node_names, 2)
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         assert read_faults(path, node_names, 2)[0].targets != (0,)
 
 

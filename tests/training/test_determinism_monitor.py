@@ -96,6 +96,6 @@ def test_unused_clock_and_entropy_change_no_result(build_fleet, algorithm):
 
 
 def test_started_run_is_not_refused(build_fleet):
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         fleet = build_fleet(UNSEEDED_EXPRESSIONS[0])
     assert np.isfinite(run_round(fleet)).all()

@@ -107,7 +107,7 @@ def test_split_of_a_file_without_records_is_inferred(load_test_inputs, tmp_path,
     overrides = second | {"training.initial_model": path}
     with pytest.raises(InputError, match=r"holds out.*data\.split_seed = 0"):
         load_test_inputs(overrides)
-    with select_readers(is_legacy=True):  # A stored run resumes.
+    with select_readers(3):  # A stored run resumes.
         load_test_inputs(overrides)
     load_test_inputs(overrides | write_source(tmp_path / "other.npz", 1, 60))
     load_test_inputs(first | {"training.initial_model": path})
@@ -182,7 +182,7 @@ def test_small_split_seed_of_a_file_without_records_is_found(load_test_inputs, t
     path = export_model(load_test_inputs(settings), tmp_path / "m.safetensors", has_splits=False)
     with pytest.raises(InputError, match=r"holds out.*data\.split_seed = 42"):
         load_test_inputs({"training.initial_model": path})
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         load_test_inputs({"training.initial_model": path})
     load_test_inputs(settings | {"training.initial_model": path})
 
@@ -196,7 +196,7 @@ def test_file_without_ranges_is_refused_on_a_grown_source(load_test_inputs, tmp_
     initial, grown = {"training.initial_model": path}, write_source(tmp_path / "grown.npz", 0, 4050)
     with pytest.raises(InputError, match="records no boundaries"):
         load_test_inputs(grown | initial)
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         load_test_inputs(grown | initial)
     load_test_inputs(write_source(tmp_path / "other.npz", 1, 60) | initial)
     path = export_model(load_test_inputs(source | initial), tmp_path / "upgraded.safetensors")
@@ -220,7 +220,7 @@ def test_split_of_a_file_that_a_factory_loads_is_checked(load_test_inputs, tmp_p
     settings["data.split_seed"] = 0
     with pytest.raises(InputError, match=r"training\.model loads.*data\.split_seed = 1"):
         load_test_inputs(settings).trainer.initialize(0)
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         load_test_inputs(settings).trainer.initialize(0)
 
 

@@ -555,7 +555,7 @@ def test_a_factory_that_modifies_an_unregistered_shared_layer_is_refused(
     register_classifier(lambda layers: layers, modify_backbone)
     with pytest.raises(InputError, match="inside the factory"):
         Fleet(MODEL_NAME)
-    with select_readers(is_legacy=False, has_started=True):
+    with select_readers(7):
         Fleet(MODEL_NAME)
 
 

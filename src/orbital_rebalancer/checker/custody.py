@@ -25,7 +25,7 @@ from orbital_rebalancer.records.history import (
     Trained,
 )
 
-FIRST_RELEASE_FORMAT_VERSION = 4
+FIRST_RELEASE_FORMAT_VERSION = 7
 """Earlier commits do not record the copies that a plan did not list."""
 
 

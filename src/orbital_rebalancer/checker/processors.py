@@ -15,7 +15,7 @@ from orbital_rebalancer.records.searches import SearchKind
 from orbital_rebalancer.scenario.schema import Scenario
 
 ORBIT_PLANNING_FACTOR = 4
-FIRST_FORMAT_WITH_GROUND_SEARCH_CHARGE = 5
+FIRST_FORMAT_WITH_GROUND_SEARCH_CHARGE = 7
 
 INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"), ("end_s", "<f8")])
 

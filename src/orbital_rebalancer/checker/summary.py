@@ -120,7 +120,7 @@ def _bound_fault_counts(
 def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> dict[str, float]:
     """Surplus rounds form the longest chain after the last entry committed under a lease.
 
-    They are abandoned if the ground has led a round since. Up to format 5, summary may ignore that.
+    They are abandoned if the ground has led a round since. Up to format 3, summary may ignore that.
     """
     chain = log.head.list_ancestors()
     leased = [state for state in chain if state.lease and state.record]
@@ -135,7 +135,7 @@ def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> 
             key = "surplus_round_count" if state in surplus else "abandoned_round_count"
             counts[key] += state.round_count - state.parent.round_count
     has_later_round = bool(leased) and log.head.round_count > leased[-1].round_count
-    may_ignore = _precedes_format(summary, log, 6)
+    may_ignore = _has_earlier_rules(summary, log)
     if has_later_round and not (may_ignore and summary.get("surplus_round_count")):
         return {"abandoned_round_count": sum(counts.values()), "surplus_round_count": 0.0}
     return counts
@@ -224,13 +224,13 @@ def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], 
 
 
 def has_earlier_format(summary: Mapping[str, object]) -> bool:
-    """Whether summary precedes format version 4."""
+    """Whether summary has format version 1, 2 or 3."""
     return summary.get("format_version") in (1, 2, 3)
 
 
-def _precedes_format(summary: Mapping[str, object], log: LogReplay, version: int) -> bool:
-    has_earlier_finish = log.finish is not None and log.finish.format_version < version
-    return has_earlier_finish and summary.get("format_version") in range(1, version)
+def _has_earlier_rules(summary: Mapping[str, object], log: LogReplay) -> bool:
+    """Whether a release up to 0.3.0 wrote both summary and the log's Finish."""
+    return log.finish is not None and log.finish.format_version <= 3 and has_earlier_format(summary)
 
 
 def _derive_test_scores(summary: Mapping[str, object]) -> dict[str, float]:
@@ -262,22 +262,21 @@ def check_summary(
     commits = [state.record for state in states if isinstance(state.record, Commit)]
     round_epochs = {state.round_epoch for state in states}
     rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
-    # Before format version 4, a summary omitted the handoffs after its result.
+    # Up to format version 3, a summary omitted the handoffs after its result.
     is_earlier_format = has_earlier_format(summary)
     moved_states = states if is_earlier_format else log.head.list_ancestors()
     moved_tile_count, tile_hop_count, restored_count = _count_moves(log, moved_states)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
-    # Before format version 5, a surplus epoch that began before mission_time_s counted in full.
-    splits_epochs = summary.get("format_version") not in (1, 2, 3, 4)
+    # It also counted in full a surplus epoch that began before mission_time_s.
     result_epochs = {commit.epoch for commit in commits}
     shares = {
         epoch.number: _compute_started_shares(world, epoch.plans[0].schedule, mission_time_s)
         for epoch in log.epochs
-        if splits_epochs and epoch.number not in result_epochs
+        if not is_earlier_format and epoch.number not in result_epochs
     }
     energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s, shares)
-    # Before format version 7, the energy and the margin included hops that were debited in advance.
-    has_prepaid_hops = not _precedes_format(summary, log, 7) and any(
+    # Up to format version 3, the energy and the margin included hops that were debited in advance.
+    has_prepaid_hops = not _has_earlier_rules(summary, log) and any(
         epoch.commit and epoch.plans[0].schedule.has_prepaid_hops() for epoch in log.epochs
     )
     if has_prepaid_hops:
@@ -297,7 +296,7 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    may_use_first_routes = _precedes_format(summary, log, 6)
+    may_use_first_routes = _has_earlier_rules(summary, log)
     stated_bits = summary.get("moved_bits")
     if not (
         may_use_first_routes
@@ -344,7 +343,7 @@ def check_summary(
                 expected[key] = expected.get(key, 0.0) + value
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
-    if _precedes_format(summary, log, 6):  # These may omit the cut-off satellites.
+    if _has_earlier_rules(summary, log):  # These may omit the cut-off satellites.
         # They also count only the faults that host 0 recorded.
         bounds["fault_count"] = has_faults * len(history.fault_ids[0]), bounds["fault_count"][1]
         key = "missed_update_count"

@@ -3,7 +3,7 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.base.legacy_readers import has_legacy_geometry
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.geometry import (
     ASTRONOMICAL_UNIT_KM,
@@ -60,7 +60,7 @@ def _compute_clearances(
 ) -> FloatArray:
     """Return a function that is negative in shadow and nearly sinusoidal over an orbit."""
     sun_directions = compute_sun_directions(days := orbits.start_day + times_s / DAY_S)
-    if (is_slow := periods_s > PRECISE_SUN_PERIOD_S).any() and not has_legacy_geometry():
+    if (is_slow := periods_s > PRECISE_SUN_PERIOD_S).any() and not is_legacy_reading():
         offsets_km = ASTRONOMICAL_UNIT_KM * compute_precise_sun_directions(days) - positions_km
         precise_directions = (
             offsets_km / np.sqrt(compute_dot_products(offsets_km, offsets_km))[..., None]

@@ -12,7 +12,7 @@ from sgp4.alpha5 import from_alpha5
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import has_legacy_geometry
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.contact_table import (
     build_contact_rows,
     classify_nodes,
@@ -179,7 +179,7 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     if (update_bits := scenario.training.update_bits) != "auto":
         hop_bytes *= max(1.0, UPDATE_SIZE_MARGIN * update_bits / FLOAT_BITS)
     link_row_s = ground_row_s = MAX_ROW_S
-    if not has_legacy_geometry():
+    if not is_legacy_reading():
         ground_row_s = compute_max_row_s(hop_bytes, ground.rate_bps)
         if links.min_rate_bps == links.max_rate_bps:
             link_row_s = compute_max_row_s(hop_bytes, links.max_rate_bps)

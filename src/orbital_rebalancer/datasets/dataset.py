@@ -19,8 +19,6 @@ from orbital_rebalancer.base.legacy_readers import (
     is_legacy_reading,
     is_orientation_ignored,
     is_resuming,
-    predates_format_6,
-    predates_format_7,
 )
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
@@ -147,12 +145,7 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    readers = (
-        is_legacy_reading(),
-        is_orientation_ignored(),
-        predates_format_6(),
-        predates_format_7(),
-    )
+    readers = is_legacy_reading(), is_orientation_ignored()
     options = (data.class_depth, data.split_by_tile, readers, initial_ranges)
     return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 

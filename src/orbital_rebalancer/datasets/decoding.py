@@ -14,12 +14,7 @@ import numpy as np
 from PIL import ExifTags, Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
-from orbital_rebalancer.base.legacy_readers import (
-    is_legacy_reading,
-    is_orientation_ignored,
-    predates_format_6,
-    predates_format_7,
-)
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_orientation_ignored
 from orbital_rebalancer.datasets.jpeg import (
     JPEG_SIGNATURE,
     decode_deep_jpeg,
@@ -79,14 +74,14 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     sidecar_bands = [
         int(number) - 1
         for number, body in _SIDECAR_BAND.findall(metadata)
-        if "<NoDataValue" in body and not predates_format_7()
+        if "<NoDataValue" in body
     ]
     image = decode_image(content, sidecar_nodata, sidecar_bands)
     is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     if items := _list_sidecar_scaling(metadata):
         image = image._replace(scaling=items)
     indices, image = image.palette_indices, image._replace(palette_indices=None)
-    samples = image.pixels if indices is None or predates_format_6() else indices
+    samples = image.pixels if indices is None or is_legacy_reading() else indices
     is_missing = is_missing | _match_nodata_values(samples, metadata)
     if sidecar_nodata:
         is_nodata = _match_nodata(samples, sidecar_nodata)
@@ -250,7 +245,6 @@ def _decode_tiff(
         if not is_legacy_reading():
             for series in images:
                 _disable_jpeg_color_conversion(series.keyframe)
-        if not predates_format_6():
             _require_known_byte_order(page)
             is_replaced = len(sidecar_bands) >= page.samplesperpixel
             for series in images:

@@ -13,7 +13,6 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.datasets.splits import SplitRecord
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -128,17 +127,15 @@ class Job:
         """Return the model file of parameters.
 
         logged_name is TensorFiles.model of a committed version, whose file has no split records
-        if it predates format version 4. In that version, they may lack training_ranges.
+        up to format version 3.
         """
         tensors, data = self.trainer.export_tensors(parameters), self.scenario.data
         model_name, spec = self.scenario.training.model, self.dataset.spec
         has_default_split = data.has_custom_tiles and not data.split_by_tile
         encode_file = partial(encode_model, tensors, model_name, spec, has_default_split)
-        records = self.dataset.split_records
-        without_ranges = (SplitRecord(record.settings, record.training_ids) for record in records)
-        for content in map(encode_file, (records, tuple(dict.fromkeys(without_ranges)))):
-            if logged_name is None or is_intact(logged_name, content):
-                return content
+        content = encode_file(self.dataset.split_records)
+        if logged_name is None or is_intact(logged_name, content):
+            return content
         return encode_file()
 
     def build_leader_config(self, slot: int) -> LeaderConfig:

@@ -14,13 +14,20 @@ from orbital_rebalancer.records.tensor_files import convert_update_to_tensors
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
+UNRELEASED_FORMAT_VERSIONS = (4, 5, 6)
+
 
 def require_known_version(format_version: int, source: object) -> None:
     """Raise InputError, which names source, unless this release reads format_version."""
+    if format_version in UNRELEASED_FORMAT_VERSIONS:
+        raise InputError(
+            f"{source}: format_version {format_version} was written by a development version "
+            "between the releases 0.3.0 and 0.4.0. Read it with 0.4.0, or start a new run."
+        )
     if not 1 <= format_version <= FORMAT_VERSION:
         raise InputError(
-            f"{source}: format_version {format_version} is unknown. This release reads versions 1 "
-            f"to {FORMAT_VERSION}."
+            f"{source}: format_version {format_version} is unknown. The newest version that this "
+            f"release reads is {FORMAT_VERSION}."
         )
 
 

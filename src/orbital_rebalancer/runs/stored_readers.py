@@ -19,24 +19,11 @@ def select_stored_readers(
 
     joined_format_version stands for that of run.json in a directory that is still empty.
     """
-    version = joined_format_version or _read_first_format_version(directory)
-    predates_format_6 = version is not None and version < 6
-    return select_readers(
-        _is_before_format_4(version),
-        has_started=version is not None,
-        ignores_orientation=version in (1, 2),
-        has_legacy_geometry=predates_format_6,
-        predates_format_6=predates_format_6,
-        predates_format_7=version is not None and version < 7,
-    )
+    return select_readers(joined_format_version or _read_first_format_version(directory))
 
 
 def has_started_before_format_4(directory: RunDirectory) -> bool:
-    return _is_before_format_4(_read_first_format_version(directory))
-
-
-def _is_before_format_4(version: int | None) -> bool:
-    return version is not None and version < 4
+    return _read_first_format_version(directory) in (1, 2, 3)
 
 
 def _read_first_format_version(directory: RunDirectory) -> int | None:

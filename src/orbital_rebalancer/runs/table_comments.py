@@ -8,7 +8,7 @@ from typing import AnyStr
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import predates_format_7
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES
@@ -39,7 +39,7 @@ _XML_COMMENT_PATTERN = re.compile(
 
 
 def _fold_case(text: AnyStr) -> AnyStr:
-    return text if predates_format_7() else text.upper()
+    return text if is_legacy_reading() else text.upper()
 
 
 def remove_comments(key: str, path: Path, data: bytes) -> bytes:

@@ -69,9 +69,9 @@ def _list_changes(
         yield f"the weights that {model} (training.model) loads have changed, such as {name!r}"
     for name in sorted(stored.module_hashes.keys() - current.module_hashes.keys()):
         yield f"the module {name} has been removed"
-    # Format version 1 recorded no module. Before version 5, `launch` omitted those that only the
+    # Format version 1 recorded no module. Up to version 3, `launch` omitted those that only the
     # user's own additions to sys.path make importable.
-    may_omit_modules = read_identity(directory).format_version < 5
+    may_omit_modules = read_identity(directory).format_version <= 3
     module_paths = find_user_code(job.scenario).module_paths
     roots = {name: _get_import_root(name, path) for name, path in module_paths.items()}
     entries = *job.scenario.import_directories, *os.environ.get("PYTHONPATH", "").split(os.pathsep)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading, predates_format_6
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.formats.contact_list import ContactList, IntegerContact
 from orbital_rebalancer.constellation.formats.ion_ranges import Span, build_ranges, find_light_times
 from orbital_rebalancer.constellation.notices import format_notice
@@ -74,7 +74,7 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
     clock = _Clock()
     contacts, ranges, references, unknown_lines = [], [], [], []
     commands = [" ".join(line.partition("#")[0].split()) for line in read_text(path).split("\n")]
-    if not predates_format_6():
+    if not is_legacy_reading():
         commands = [_COMMAND_WORD_PATTERN.sub(r"\1", command) for command in commands]
     end = next((i for i, text in enumerate(commands) if text.split()[:1] == ["q"]), len(commands))
     if is_legacy_reading():  # The nodes of later commands belong to the run.

@@ -12,7 +12,7 @@ import msgspec
 from sgp4.earth_gravity import wgs72
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading, predates_format_6
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
 from orbital_rebalancer.constellation.geometry import DAY_S
@@ -146,14 +146,14 @@ def _is_drag_name(name: str) -> bool:
 
 
 def _normalize_keyword(keyword: str) -> str:
-    return keyword if predates_format_6() else keyword.upper()
+    return keyword if is_legacy_reading() else keyword.upper()
 
 
 def _normalize_record(record: dict[str, Any], location: str) -> dict[str, Any]:
     """Return the non-empty values by keyword. A key in upper case takes precedence."""
     fields = {key: value for key, value in record.items() if value not in ("", None)}
     normalized = {_normalize_keyword(key): value for key, value in fields.items()} | fields
-    if "BSTAR" not in normalized and not predates_format_6():
+    if "BSTAR" not in normalized and not is_legacy_reading():
         for key in filter(_is_drag_name, fields):
             raise InputError(f"{location}: the key {key!r} may be the drag term. Name it BSTAR.")
     return normalized

@@ -1,0 +1,1 @@
+"""Converts a stopped run of an earlier format once, before it continues."""

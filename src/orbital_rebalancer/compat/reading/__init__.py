@@ -1,0 +1,1 @@
+"""Presents an unconverted run to the read-only commands, without changing it."""
