@@ -120,8 +120,7 @@ def test_absent_host_is_unverified(run):
     assert result.violations == []
     assert result.unverified["final-store-incomplete"] == 8
     assert result.verdict == result.promises["P1"] == "incomplete"
-    assert result.counts["missing_tile_count"] == 0, "its satellites reported in the last epoch"
-    tile_count = result.counts["unverified_tile_count"] + result.counts["verified_tile_count"]
+    tile_count = result.counts["missing_tile_count"] + result.counts["verified_tile_count"]
     assert tile_count == run.records[0].initial_counts.sum()
 
 

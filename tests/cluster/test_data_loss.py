@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from cli_runner import wait_until
-from cluster_support import HOST_COUNT
+from cluster_support import HOST_COUNT, SATELLITE_COUNT
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.runs.outputs import read_json
@@ -63,3 +63,32 @@ def test_resume_recovers_tensor_files_from_their_last_copies(start_run, start_la
     start_launcher(directory, "resume", directory, "--set", "training.horizon_s=10000").wait()
     assert len(contents) > 2
     assert {path: path.read_bytes() for path in contents} == contents
+
+
+def test_tiles_of_a_destroyed_host_are_missing_although_it_was_out_of_reach(
+    start_host, resume_host, tmp_path
+):
+    """Host 2 gets no plan before the target, so none of its satellites becomes silent."""
+    rows = [f"gs0,sat{index},{3000 * (index >= 6)},20000,1e9" for index in range(SATELLITE_COUNT)]
+    (path := tmp_path / "contacts.csv").write_text(
+        "\n".join(["source,target,start_s,end_s,rate_bps", *rows])
+    )
+    settings = {
+        "constellation.contacts": path,
+        "constellation.period_s": 5700,
+        "data.skew": "iid",
+        "cluster.standby_count": 2,
+    }
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    shutil.rmtree(launchers[2].directory)
+    launchers[1].release()
+    summary = launchers[0].wait(exit_status=4)
+    launchers[1].wait()
+    assert (summary["silent_satellites"], summary["violations"]) == ([], [])
+    assert summary["missing_tile_counts"] == dict.fromkeys(["sat6", "sat7", "sat8"], 600)
+    resumed = [resume_host(launcher.directory) for launcher in launchers[:2]]
+    resumed.append(start_host(2, settings))
+    summary = resumed[0].wait()
+    assert (summary["missing_tile_counts"], summary["restored_tile_count"]) == ({}, 1800)

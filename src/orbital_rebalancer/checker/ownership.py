@@ -159,11 +159,13 @@ class Ownership:
     def list_missing_tiles(self, satellite: int, intact: Ranges | None) -> Ranges:
         """Return the tiles that satellite finally owns, and has reported lost or lacks in intact.
 
-        intact is None without an inventory. All tiles of a silent satellite are then missing.
+        intact is None without an inventory. In a finished run, all tiles are then missing.
+        Otherwise, only those of a silent satellite are.
         """
         owned, commit = self.owned[satellite].list_ranges(), self._log.head.commit
         if intact is None:
-            intact = [] if commit is not None and commit.silent[satellite] else owned
+            is_silent = commit is not None and commit.silent[satellite]
+            intact = [] if is_silent or self._log.finish else owned
         return TileSet(self.missing[satellite].find_absent(intact)).find_absent(owned)
 
     def _seek_base(self, satellite: int, commit: Commit) -> TileSet:

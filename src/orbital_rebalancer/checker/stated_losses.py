@@ -27,8 +27,12 @@ def check_stated_losses(
     }
     intact = {inventory.satellite: inventory.ranges for inventory in inventories}
     if intact.keys() >= set(local_satellites):  # a launch deletes the inventory of its host
+        present = dict(intact)
+        if summary.get("format_version") == 7 and commit:  # It trusted every last report.
+            for node in (node for node in satellites if not commit.silent[node]):
+                present.setdefault(node, ownership.owned[node].list_ranges())
         missing = {
-            names[key]: ownership.list_missing_tiles(key, intact.get(key)) for key in satellites
+            names[key]: ownership.list_missing_tiles(key, present.get(key)) for key in satellites
         }
         copies = TileSet(bounds for ranges in intact.values() for bounds in ranges)
         expected["missing_tile_counts"] = {

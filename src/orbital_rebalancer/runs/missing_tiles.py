@@ -32,13 +32,13 @@ def count_missing_tiles(
 ) -> MissingTiles:
     """Count the tiles that their owner reported lost or that its final store lacks.
 
-    On a host that delivered no inventory, all tiles of the silent satellites count too.
+    A tile is present only on evidence, so all tiles of a host without an inventory count too.
     """
     ownership = final.ownership
     if not has_finished:
         return MissingTiles(ownership, 0)
     absent = list_uninventoried_satellites(directory, ownership.satellite_count)
-    intact: dict[int, Ranges] = {satellite: [] for satellite in absent if final.silent[satellite]}
+    intact: dict[int, Ranges] = {satellite: [] for satellite in absent}
     for satellite, pieces in read_inventories(directory).stores.items():
         intact[satellite] = merge_ranges(piece[:2] for piece in pieces)
     expected: list[Ranges] = [[] for _ in range(ownership.satellite_count)]
