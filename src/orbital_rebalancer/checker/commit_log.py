@@ -22,14 +22,15 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.models import FileReader, ModelCheck
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.chain import get_author, suspends_lease
+from orbital_rebalancer.records.facts import Fact, FactRecord, Inventories
 from orbital_rebalancer.records.log import (
+    ChainRecord,
     Commit,
     Continuation,
     Delivery,
     Finish,
     Genesis,
     Lease,
-    LogRecord,
     Plan,
     RoundOutcome,
     RoundSpec,
@@ -89,6 +90,8 @@ class LogReplay:
         self.target_version: Version | None = None
         """The first version within the horizon that completes TARGET_VERSION_COUNT."""
         self.finish: Finish | None = None
+        self.facts: dict[int, FactRecord] = {}
+        """By entry index."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
         self.time_s = 0.0
@@ -116,7 +119,7 @@ class LogReplay:
         """Return the commits of all forks, in log order."""
         return [state.record for state in self.states.values() if isinstance(state.record, Commit)]
 
-    def find_parent(self, record: LogRecord) -> ChainState:
+    def find_parent(self, record: ChainRecord) -> ChainState:
         """Return the state that record extends. The ground extends only its head."""
         if isinstance(record, Genesis):
             return self.head
@@ -136,7 +139,7 @@ class LogReplay:
         )
         return self.head
 
-    def is_next(self, record: LogRecord, parent: ChainState) -> bool:
+    def is_next(self, record: ChainRecord, parent: ChainState) -> bool:
         """Whether record may follow parent."""
         if isinstance(record, Continuation):
             return self.finish is not None
@@ -150,7 +153,7 @@ class LogReplay:
             return (record.epoch, record.attempt) == (len(self.epochs) + 1, 0)
         return not isinstance(record, Commit) or 0 < record.epoch == parent.open_epoch
 
-    def has_valid_indices(self, record: LogRecord) -> bool:
+    def has_valid_indices(self, record: ChainRecord) -> bool:
         """Whether the nodes and transfers that record refers to exist."""
         satellite_count, node_count = self.satellite_count, len(self.genesis.node_names)
         columns = []
@@ -189,7 +192,7 @@ class LogReplay:
             return 0 <= (record.holder or 0) < satellite_count
         return all(((column >= 0) & (column < stop)).all() for column, stop in columns)
 
-    def add_entry(self, record: LogRecord, parent: ChainState, digest: bytes, term: int) -> None:
+    def add_entry(self, record: ChainRecord, parent: ChainState, digest: bytes, term: int) -> None:
         """Check and apply the next entry."""
         self.entry_epochs.append(parent.open_epoch or len(self.epochs) + 1)
         if isinstance(record, Delivery):
@@ -212,10 +215,16 @@ class LogReplay:
             )
         self.entry_terms.append(term)
 
+    def add_fact(self, fact: FactRecord, term: int) -> None:
+        """Take note of the next entry, which belongs to no chain."""
+        self.facts[len(self.entry_terms)] = fact
+        self.entry_epochs.append(self.head.open_epoch or len(self.epochs) + 1)
+        self.entry_terms.append(term)
+
     def _report_entry(self, code: str, phrase: str) -> None:
         self._findings.add_violation(code, f"log entry {len(self.entry_terms)}: {phrase}")
 
-    def _extend_chain(self, record: LogRecord, parent: ChainState) -> ChainState:
+    def _extend_chain(self, record: ChainRecord, parent: ChainState) -> ChainState:
         state = dataclasses.replace(parent, parent=parent, record=None)
         if isinstance(record, Plan):
             state = self._add_plan(record, parent, state)
@@ -407,21 +416,26 @@ def replay_log(
         if log is None and isinstance(record, Genesis):
             require_known_version(record.format_version, "commit log")
             log = LogReplay(record, settings, read_tensor_file, findings)
-        if (
-            log is None
-            or index != expected_index
-            or not log.is_next(record, parent := log.find_parent(record))
-        ):
+        if log is None or index != expected_index:
+            is_next = False
+        elif isinstance(record, Fact):
+            is_next = isinstance(record, Inventories) == (log.finish is not None)
+        else:
+            is_next = log.is_next(record, parent := log.find_parent(record))
+        if log is None or not is_next:
             findings.add_violation(
                 "entry-out-of-order",
                 f"log entry {index} ({type(record).__name__}) cannot follow the {expected_index} "
                 "entries before it",
             )
             break
-        if not log.has_valid_indices(record):
+        if isinstance(record, Fact):
+            log.add_fact(record, term)
+        elif log.has_valid_indices(record):
+            log.add_entry(record, parent, hashlib.sha256(payload).digest(), term)
+        else:
             findings.add_violation("log-malformed", f"log entry {index}: an index is out of range")
             break
-        log.add_entry(record, parent, hashlib.sha256(payload).digest(), term)
         if term != (current_term := bisect_right(first_indices, index)):
             findings.add_violation(
                 "stale-term-entry",

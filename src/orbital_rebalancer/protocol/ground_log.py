@@ -21,8 +21,10 @@ from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Fact, FactRecord
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import (
+    ChainRecord,
     Commit,
     Continuation,
     Delivery,
@@ -45,8 +47,9 @@ class GroundLog:
         self.stopping = StoppingRule(config.scenario, self.committed)
         self.server = VersionStore(config.model, config.evaluate)
         self.journal = ServiceJournal()
+        self.facts: list[FactRecord] = []
         self.entry_count = 0
-        self.head: LogRecord | None = None
+        self.head: ChainRecord | None = None
         self.head_hash = self._base_hash = b""
         self.base_hashes = {0: b""}
         """Per epoch that the ground led, the hash prefix of the entry that its plan builds on."""
@@ -68,6 +71,8 @@ class GroundLog:
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
+        if isinstance(entry.record, Fact):
+            self.facts.append(entry.record)
         self.journal.add_entry(entry, payload)
         if isinstance(entry.record, Commit) and entry.record.leader is not None:
             self.stopping.add_provisional_commit(entry.record)
@@ -86,7 +91,7 @@ class GroundLog:
         for checkpoint in delivery.checkpoints:
             self.server.add_version(checkpoint.model, None)
 
-    def _apply_link(self, record: LogRecord, digest: bytes) -> None:
+    def _apply_link(self, record: ChainRecord, digest: bytes) -> None:
         self.head, self.head_hash, prefix = record, digest, digest[:HASH_PREFIX_BYTES]
         self.digests.add(digest)
         is_suspension = isinstance(record, Continuation) and not record.polls_satellites

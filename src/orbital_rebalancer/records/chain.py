@@ -6,7 +6,9 @@ from typing import NamedTuple
 
 import xxhash
 
+from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import (
+    ChainRecord,
     Commit,
     Continuation,
     Delivery,
@@ -23,6 +25,13 @@ class ChainEntry(NamedTuple):
     """A decoded entry and the SHA-256 of its payload."""
 
     record: LogRecord
+    digest: bytes
+
+
+class CommittedEntry(NamedTuple):
+    """A ChainEntry of the committed chain."""
+
+    record: ChainRecord
     digest: bytes
 
 
@@ -49,7 +58,7 @@ def get_author(record: LogRecord) -> int | None:
     return record.leader if isinstance(record, Commit | Succession) else None
 
 
-def suspends_lease(record: LogRecord, is_leased: bool) -> bool:
+def suspends_lease(record: ChainRecord, is_leased: bool) -> bool:
     """Whether record is no link of the chain, so that an open lease can go on after it."""
     return is_leased and isinstance(record, Finish | Continuation) and record.format_version > 3
 
@@ -64,25 +73,27 @@ class ChainResolver:
         """The digest of the last link of the committed chain."""
         self._is_leased = False
 
-    def add_entry(self, entry: ChainEntry) -> list[ChainEntry]:
+    def add_entry(self, entry: ChainEntry) -> list[CommittedEntry]:
         """Return what entry commits, in chain order. A Delivery follows its entries."""
-        record = entry.record
+        record, digest = entry
+        if isinstance(record, Fact):
+            return []
         if isinstance(record, Plan | Commit | Succession) and get_author(record) is not None:
-            self.provisional[entry.digest] = record
+            self.provisional[digest] = record
             return []
         if isinstance(record, Lease):
             self._is_leased = record.holder is not None
         elif suspends_lease(record, self._is_leased):
-            entry = ChainEntry(record, self.head_hash)
-        entries, self.head_hash = [entry], entry.digest
+            digest = self.head_hash
+        entries, self.head_hash = [CommittedEntry(record, digest)], digest
         if isinstance(record, Delivery):
             digest = self.head_hash = record.previous_hash
             while (ancestor := self.provisional.pop(digest, None)) is not None:
-                entries.append(ChainEntry(ancestor, digest))
+                entries.append(CommittedEntry(ancestor, digest))
                 digest = ancestor.previous_hash
         return entries[::-1]
 
-    def iterate_committed(self, payloads: Iterable[bytes]) -> Iterator[LogRecord]:
+    def iterate_committed(self, payloads: Iterable[bytes]) -> Iterator[ChainRecord]:
         """Yield the committed chain of a whole log."""
         for payload in payloads:
             for entry in self.add_entry(decode_entry(payload)):

@@ -1,16 +1,19 @@
 """Entries of the commit log.
 
 The sequence is Genesis, then per epoch one Plan, any amendments (Plan with attempt > 0) and one
-Commit, and at last Finish. Only a Continuation follows a Finish, and reopens the job.
+Commit, and at last Finish. A Continuation after it reopens the job.
 previous_hash is the SHA-256 of the payload of the preceding entry of the same chain.
 
 After a Lease, satellites lead. The time service records their entries, of every fork, as they are
 written. These are provisional until a Delivery commits them: records/chain.py separates the two.
 A Finish or Continuation during a lease is no link, so the leader's entries still extend the chain.
 
+The entries of records/facts.py lie between these, and belong to no chain.
+
 format_version is the one that wrote the entry: a log that was resumed after an upgrade has several.
 """
 
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import Any, Literal
 
@@ -23,6 +26,7 @@ from orbital_rebalancer.base.arrays import (
     RecordArray,
 )
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
+from orbital_rebalancer.records.facts import FactRecord, Inventories
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
@@ -316,7 +320,8 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     """False if the job is reopened only to copy model files, so that no epoch follows."""
 
 
-LogRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery
+ChainRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery
+LogRecord = ChainRecord | FactRecord
 
 
 class _VersionField(msgspec.Struct):
@@ -334,6 +339,14 @@ def decode_log_record(payload: bytes) -> LogRecord:
         payload = encode(upgrade_log_fields(_FIELD_DECODER.decode(payload)))
     record: LogRecord = _DECODER.decode(payload)
     return record
+
+
+def find_finish(newest_payloads: Iterable[bytes]) -> Finish | None:
+    """Return the Finish of a finished log, given its payloads from the last to the first."""
+    for record in map(decode_log_record, newest_payloads):
+        if not isinstance(record, Inventories):
+            return record if isinstance(record, Finish) else None
+    return None
 
 
 def upgrade_plan(plan: Plan, training: TrainingSettings) -> Plan:

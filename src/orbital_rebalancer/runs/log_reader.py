@@ -13,12 +13,12 @@ from orbital_rebalancer.protocol.orbit.lease_manager import SILENCE_REASON
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry, get_author
 from orbital_rebalancer.records.log import (
+    ChainRecord,
     Commit,
     Delivery,
     Finish,
     Genesis,
     Lease,
-    LogRecord,
     ModelVersion,
     Plan,
     Succession,
@@ -104,6 +104,8 @@ class LogReader:
         self.provisional: dict[bytes, Plan | Commit | Succession] = {}
         self.orbit_head_hash = b""
         """The digest of the last committed entry that a satellite could extend."""
+        self.epochs_by_digest: dict[bytes, int] = {}
+        """For each committed entry, the last epoch of its chain."""
         self.has_later_round = False
         """Whether the ground has led a round after that entry."""
         self.has_exact_levels = True
@@ -165,9 +167,9 @@ class LogReader:
             ):
                 del self.provisional[digest]
 
-    def _read_chain(self) -> Iterator[tuple[LogRecord, float]]:
+    def _read_chain(self) -> Iterator[tuple[ChainRecord, float]]:
         """Yield each committed entry with the mission time at which the ground committed it."""
-        resolver, time_s = ChainResolver(), 0.0
+        resolver, time_s, epoch = ChainResolver(), 0.0, 0
         self.provisional = resolver.provisional
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
@@ -179,6 +181,8 @@ class LogReader:
                 if chain and isinstance(last := chain[-1].record, Commit | Delivery):
                     time_s = last.time_s
                 for record, digest in chain:
+                    epoch = record.epoch if isinstance(record, Commit) else epoch
+                    self.epochs_by_digest[digest] = epoch
                     leader = record.holder if isinstance(record, Lease) else get_author(record)
                     if leader is not None:
                         self.orbit_head_hash, self.has_later_round = digest, False

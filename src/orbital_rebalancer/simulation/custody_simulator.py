@@ -6,6 +6,7 @@ from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.chain import decode_entry
+from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.history import (
     Debited,
     Deleted,
@@ -16,7 +17,7 @@ from orbital_rebalancer.records.history import (
     Sent,
     Stored,
 )
-from orbital_rebalancer.records.log import Commit, Delivery, Genesis, LogRecord, Plan
+from orbital_rebalancer.records.log import ChainRecord, Commit, Delivery, Genesis, Plan
 from orbital_rebalancer.simulation.nodes import SimulatedSatellite
 from orbital_rebalancer.simulation.orbit_jobs import ORBIT_OVERRIDES, RotatingPlanner
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
@@ -77,10 +78,10 @@ class CustodySimulation(OrbitSimulation):
         self.events[-1:-1] = [
             DiskDamaged(satellite, "bit_rot") for satellite, ids in self._corrupt_ids.items() if ids
         ]
-        links: dict[bytes, LogRecord] = {
+        links: dict[bytes, ChainRecord] = {
             digest: record
             for record, digest in (decode_entry(entry.payload) for entry in self.log.read_entries())
-            if not isinstance(record, Delivery)
+            if not isinstance(record, Delivery | Fact)
         }
         plans = {link.epoch: link for link in links.values() if isinstance(link, Plan)}
         for satellite, epoch, ranges in self._deletions:
@@ -158,10 +159,10 @@ def _collect_ids(ranges: Ranges) -> set[int]:
     return {tile_id for bounds in ranges for tile_id in range(*bounds)}
 
 
-def _find_last_reports(links: dict[bytes, LogRecord], plan: Plan) -> dict[int, int]:
+def _find_last_reports(links: dict[bytes, ChainRecord], plan: Plan) -> dict[int, int]:
     """Return the epoch of each satellite's last report in the chain before plan."""
     epochs: dict[int, int] = {}
-    record: LogRecord = plan
+    record: ChainRecord = plan
     while not isinstance(record, Genesis):
         record = links[record.previous_hash]
         if isinstance(record, Commit):

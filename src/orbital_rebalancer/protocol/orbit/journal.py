@@ -2,6 +2,7 @@
 
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.chain import ChainEntry, get_author
+from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Lease, Plan, Succession
 
 
@@ -24,7 +25,7 @@ class ServiceJournal:
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         record, author = entry.record, get_author(entry.record)
-        if not isinstance(record, Genesis | Delivery):
+        if not isinstance(record, Genesis | Delivery | Fact):
             has_round = isinstance(record, Commit) and record.get_round() is not None
             self.round_count = self._round_counts.get(record.previous_hash, 0) + has_round
             self._round_counts[entry.digest], self.leader = self.round_count, author

@@ -1,0 +1,67 @@
+"""Log entries that are no link of any chain.
+
+A fact records what the harness has observed. No node of the mission reads one, and no hash covers
+one, so its position in the log does not change the chain or a seed's result.
+"""
+
+import msgspec
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+
+
+class Fact(msgspec.Struct, frozen=True, kw_only=True):
+    """The base of the entries that ChainResolver skips."""
+
+    format_version: int = FORMAT_VERSION
+
+
+class ScheduledFault(msgspec.Struct, frozen=True):
+    """A row of faults.schedule or a random fault, with its roles resolved to nodes."""
+
+    fault_id: str
+    kind: str
+    targets: tuple[int, ...]
+    includes_coordinator: bool
+    time_s: float
+    duration_s: float
+
+
+class RealFault(msgspec.Struct, frozen=True):
+    """A failure of a process, host or store that is not part of the scenario."""
+
+    fault_id: str
+    name: str
+    cause: str
+
+
+class Faults(Fact, frozen=True, kw_only=True, tag="faults"):
+    """Faults that no earlier entry has. The leader appends it."""
+
+    scheduled: tuple[ScheduledFault, ...] = ()
+    applied_ids: tuple[str, ...] = ()
+    """The scheduled faults that have damaged a disk."""
+    unscheduled: tuple[RealFault, ...] = ()
+
+    def __bool__(self) -> bool:
+        return bool(self.scheduled or self.applied_ids or self.unscheduled)
+
+
+class HostInventory(msgspec.Struct, frozen=True):
+    """What a host has read from its stores after the last plan."""
+
+    host_index: int
+    satellites: tuple[int, ...]
+    intact: RecordArray
+    """OWNED_RANGE rows of the tiles that passed their checksums, including surplus copies."""
+
+
+class Inventories(Fact, frozen=True, kw_only=True, tag="inventories"):
+    """Host 0 appends it after a Finish. Each inventory holds until the next Plan."""
+
+    hosts: tuple[HostInventory, ...]
+    faults: Faults
+    """Those that no leader has logged."""
+
+
+FactRecord = Faults | Inventories
