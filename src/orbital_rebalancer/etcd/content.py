@@ -15,6 +15,8 @@ from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
 _REVISION_TIMEOUT_S = 3.0
 _HASH_TIMEOUT_S = 300.0
 _COMPACTED = b"compacted"
+_ALL_KEYS = b"\0"
+"""As a range_end, this sets no upper bound."""
 _DATABASE_ERROR = re.compile(
     rb"/(mvcc|backend|bbolt)\.|failed to recover v3 backend|of the backend is missing"
     rb"|failed to (open|read) WAL"  # also if the .snap file at which the WAL begins is lost
@@ -26,11 +28,22 @@ _SYSTEM_ERROR = re.compile(
 
 
 def compute_digests(config: ClusterConfig, indices: Sequence[int]) -> dict[int, bytes]:
-    """Return a digest of all revisions up to one, for each member of indices that answers."""
+    """Return a digest of all revisions up to one, for each member of indices that answers.
+
+    The digests of healthy members are equal. If compactions prevent a comparison, there are none.
+    """
     digests = _hash_members(config, indices)
     if len(set(digests.values())) > 1:  # A compaction may have come between two members' hashes.
+        earlier_compactions = _get_compact_revisions(digests)
         digests = _hash_members(config, indices)
+        has_compacted = _get_compact_revisions(digests) != earlier_compactions
+        if has_compacted and len(set(digests.values())) > 1:
+            return {}
     return {} if list(digests.values()).count(_COMPACTED) > len(digests) / 2 else digests
+
+
+def _get_compact_revisions(digests: Mapping[int, bytes]) -> dict[int, bytes]:
+    return {index: digest.partition(b":")[0] for index, digest in digests.items()}
 
 
 def _hash_members(config: ClusterConfig, indices: Sequence[int]) -> dict[int, bytes]:
@@ -54,19 +67,31 @@ def _read_revision(channel: Any) -> int:
 
 
 def _hash_member(channel: Any, revision: int) -> bytes:
+    """Return `COMPACT_REVISION:HASH` of the member's database, or why it has no such hash."""
     if _read_revision(channel) < revision:
         return b"behind"
     compute_hash = stubs.MaintenanceStub(channel).HashKV
     try:
+        # Without a live key, etcd also hashes the revisions that a compaction has yet to delete.
+        if not _count_keys(channel, revision, _ALL_KEYS):
+            return b"empty"
         response = compute_hash(rpc.HashKVRequest(revision=revision), _HASH_TIMEOUT_S)
+        # This fails if etcd has compacted revision. Version 3.4 refuses to hash it then. 3.5 may
+        # return a hash that it cached during the compaction, which a rejoined member lacks.
+        _count_keys(channel, revision - 1)
     except grpc.RpcError as error:
         if "compacted" not in error.details():
             raise
-        # etcd hashes the revision of its last compaction only as the current one.
-        response = compute_hash(rpc.HashKVRequest(), _HASH_TIMEOUT_S)
+        response = compute_hash(rpc.HashKVRequest(), _HASH_TIMEOUT_S)  # current, and never cached
         if response.header.revision != revision:
             return _COMPACTED
-    return b"%d-%d" % (response.compact_revision, response.hash)
+    return b"%d:%d" % (response.compact_revision, response.hash)
+
+
+def _count_keys(channel: Any, revision: int, range_end: bytes = b"") -> int:
+    """Return the number of keys below range_end at revision. Raise RpcError if it is compacted."""
+    request = rpc.RangeRequest(key=b"\0", range_end=range_end, revision=revision, count_only=True)
+    return int(stubs.KVStub(channel).Range(request, _REVISION_TIMEOUT_S).count)
 
 
 def is_database_crash(output: bytes) -> bool:
