@@ -3,8 +3,9 @@ BIN := .venv/bin
 JOBS ?= auto
 FAST_TESTS := $(addprefix tests/,base records scenario constellation execution golden) \
 	$(patsubst %,tests/protocol/test_%.py,admission guards ownership plan_parts stopping)
+ETCD_TESTS := tests/runtime/test_etcd_*.py tests/cli/test_etcd_command.py tests/storage/test_commit_log.py
 
-.PHONY: run test test-fast lint lock
+.PHONY: run test test-fast test-etcd lint lock
 
 run: .venv/.runtime
 	$(BIN)/orbital-rebalancer run --variant split_mesh --check
@@ -14,6 +15,9 @@ test: .venv/.development
 
 test-fast: .venv/.development
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(FAST_TESTS)
+
+test-etcd: .venv/.development
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(ETCD_TESTS)
 
 lint: .venv/.development
 	$(BIN)/ruff format --check .
