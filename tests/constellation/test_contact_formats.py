@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.constellation.export import export_contacts
 from orbital_rebalancer.constellation.topology import get_start_time
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -217,6 +218,25 @@ def test_hdtn_rate_in_megabits_is_read(load_plan, write_file):
 def test_node_ids_from_a_float_column_name_the_same_nodes(load_plan, write_file):
     text = "source,target,start_s,end_s,rate_bps\n1,2.0,0,9,800\n2,3.0,0,9,800\n"
     assert load_plan(write_file("a.csv", text)).node_names == ("2", "3", "1")
+
+
+@pytest.mark.parametrize(
+    ("node_ids", "reader_version", "expected_names"),
+    [
+        ("1 1.0 2.00", None, {"1", "2"}),
+        ("1 1.0 2.00", 8, {"1", "2"}),
+        ("1 1.0 2.00", 7, {"1", "1.0", "2.00"}),
+        ("1.0 2.0", None, {"1.0", "2.0"}),
+        ("1 1.0 1.1", None, {"1", "1.0", "1.1"}),
+    ],
+)
+def test_integer_and_float_ids_beside_a_named_station_are_one_node(
+    load_plan, write_file, node_ids, reader_version, expected_names
+):
+    rows = "".join(f"gs0,{node_id},0,9,800\n" for node_id in node_ids.split())
+    path = write_file("a.csv", f"source,target,start_s,end_s,rate_bps\n{rows}")
+    with select_readers(reader_version):
+        assert set(load_plan(path, ()).node_names) == {*expected_names, "gs0"}
 
 
 @pytest.mark.parametrize("column", ["owlt", "Light time", "reverse_rate"])

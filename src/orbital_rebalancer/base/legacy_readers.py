@@ -31,3 +31,8 @@ def is_legacy_reading() -> bool:
 def is_orientation_ignored() -> bool:
     """Whether an image's orientation tag has no effect, as before release 0.3.0."""
     return _READER_VERSION.get() in (1, 2)
+
+
+def keeps_float_ids_apart() -> bool:
+    """Whether the node ids 1 and 1.0 differ beside ids that are text, as before format 8."""
+    return _READER_VERSION.get() in range(8)

@@ -1,5 +1,6 @@
 """Contacts as a file lists them, and the CSV format."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime
@@ -10,6 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import keeps_float_ids_apart
 from orbital_rebalancer.constellation.notices import format_column_notice
 from orbital_rebalancer.scenario.table_headers import get_empty_id_texts, names_column
 from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
@@ -59,9 +61,15 @@ class ContactList:
 def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
     """Return the sources and targets. A column of floats has 1.0 for the id 1."""
     sources, targets = table.get_text("source"), table.get_text("target")
-    node_ids = {cell: cell.removesuffix(".0") for cell in {*sources, *targets}}
+    cells = {*sources, *targets}
+    node_ids = {cell: cell.removesuffix(".0") for cell in cells}
     if not all(map(str.isdecimal, node_ids.values())):
-        return sources, targets
+        node_ids = {cell: re.sub(r"^([0-9]+)\.0+$", r"\1", cell) for cell in cells}
+        has_both_spellings = len(set(node_ids.values())) < len(cells)
+        # Beside 1.1, the id 1.0 is a name, such as that of a plane and a slot.
+        has_fractions = any(re.fullmatch(r"[0-9]+\.[0-9]+", name) for name in node_ids.values())
+        if not has_both_spellings or has_fractions or keeps_float_ids_apart():
+            return sources, targets
     return [node_ids[cell] for cell in sources], [node_ids[cell] for cell in targets]
 
 
