@@ -1,5 +1,11 @@
+import ctypes.util
+import os
+import subprocess
+import sys
+
 import numpy as np
 import psutil
+import pytest
 
 from orbital_rebalancer.base.scratch import HUGE_PAGE_BYTES, Scratch, allocate_transient
 
@@ -38,3 +44,32 @@ def test_transient_array_is_freed_with_its_last_view():
     resident_bytes = measure_resident_bytes()
     del view
     assert resident_bytes - measure_resident_bytes() > BYTE_COUNT / 2
+
+
+RESERVATION_SOURCE = """
+import psutil, resource, sys
+from orbital_rebalancer.base.scratch import reserve_huge_heap
+
+initial_bytes = psutil.Process().memory_info().vms
+if sys.argv[1]:
+    resource.setrlimit(getattr(resource, sys.argv[1]), (initial_bytes + 2**29,) * 2)
+reserve_huge_heap()
+print(psutil.Process().memory_info().vms - initial_bytes)
+"""
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "allocator", "is_reserved"),
+    [
+        ("", "", True),
+        ("RLIMIT_AS", "", False),
+        ("RLIMIT_DATA", "", False),
+        ("", "libjemalloc.so.2", False),
+    ],
+)
+def test_heap_is_reserved_only_with_glibc_and_without_a_limit(limit_name, allocator, is_reserved):
+    if allocator and not ctypes.util.find_library("jemalloc"):
+        pytest.skip("`apt-get install libjemalloc2` enables the test of another allocator")
+    command = [sys.executable, "-c", RESERVATION_SOURCE, limit_name]
+    output = subprocess.check_output(command, env=os.environ | {"LD_PRELOAD": allocator})
+    assert (int(output) > 2**26) == is_reserved

@@ -56,7 +56,7 @@ def test_etcd_directory_is_refused_before_a_member_starts(refuse_locks, tmp_path
 @pytest.mark.parametrize("command", ["run", "compare"])
 def test_output_directory_is_named(command, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(SITE_SOURCE)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     output_directory = tmp_path / "lustre" / "output"
     process = run_command(command, "--output", output_directory, *QUICK_OPTIONS, exit_status=2)
     message = " ".join(process.stderr.split())

@@ -1,28 +1,52 @@
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from cgroup_support import emulate_cgroup
 from cli_runner import QUICK_OPTIONS, run_json_command
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.system_limits import Limit
 from orbital_rebalancer.runs import estimates
 from orbital_rebalancer.runs import resources as estimate
 from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.validate import validate_inputs
+from orbital_rebalancer.runtime import model_workers
 from orbital_rebalancer.scenario.loader import load_scenario
 
 
 def test_too_little_disk_is_refused(tmp_path, monkeypatch):
-    available = estimate.Resources(memory_bytes=2**40, disk_bytes=2**20)
+    available = estimate.AvailableResources(memory_bytes=2**40, disk_bytes=2**20)
     monkeypatch.setattr(estimate, "measure_available_resources", lambda directory: available)
     with pytest.raises(InputError, match=r"too little disk space: .* 1 MiB is available"):
         estimate.prepare_run(load_scenario(), tmp_path)
 
 
 def test_container_memory_limit_is_respected(tmp_path, monkeypatch):
-    (tmp_path / "memory.max").write_text(f"{30 * 2**20}\n")
-    (tmp_path / "memory.stat").write_text(f"anon {10 * 2**20}\nfile 5\n")
-    monkeypatch.setattr(estimate, "CGROUP_DIRECTORY", tmp_path)
-    with pytest.raises(InputError, match=r"too little memory: .* 20 MiB is available"):
+    files = {"memory.max": 30 * 2**20, "memory.stat": f"anon {10 * 2**20}\nfile 5"}
+    emulate_cgroup(monkeypatch, tmp_path, files)
+    with pytest.raises(InputError, match=r"too little memory: .* 20 MiB .*job_7/memory.max"):
         estimate.prepare_run(load_scenario(), tmp_path / "run")
+
+
+def test_files_in_shared_memory_count_as_memory(monkeypatch):
+    monkeypatch.setattr(estimate, "list_memory_limits", lambda: [Limit(1000, 1000, "a cgroup")])
+    available = estimate.measure_available_resources(Path("/dev/shm/run"))
+    assert available.compute_fitting_count(estimate.Resources(100, 400)) == 2
+    assert "is in memory" in estimate.describe_shortfall(estimate.Resources(600, 600), available)
+
+
+def test_validate_reports_a_limit_of_processes(tmp_path, monkeypatch):
+    emulate_cgroup(monkeypatch, tmp_path, {"pids.max": 20, "pids.current": 3})
+    shortfall = validate_inputs(load_inputs(load_scenario()), tmp_path)["shortfall"]
+    assert shortfall.endswith("job_7/pids.max is 20, of which 17 are unused")
+
+
+def test_model_workers_fit_in_a_memory_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(model_workers, "get_core_count", lambda: 64)
+    emulate_cgroup(monkeypatch, tmp_path, {"memory.max": 4 * 2**30})
+    resnet = SimpleNamespace(layout=SimpleNamespace(size=11_000_000))
+    assert model_workers.count_model_workers(resnet) == 2
 
 
 def test_cached_tiles_count_as_available_disk(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """Parallel maps that leave no thread or process behind."""
 
 import ctypes
+import math
 import mmap
 import os
 import pickle
@@ -11,12 +12,14 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from contextvars import copy_context
+from functools import cache
 from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
 from orbital_rebalancer.base.descriptors import advance_log_offsets, separate_read_offsets
 from orbital_rebalancer.base.process_tree import PROCESS_ERRORS, list_process_tree
+from orbital_rebalancer.base.system_limits import find_cpu_quota
 from orbital_rebalancer.base.worker_monitor import (
     allocate_call_state,
     register_call_state,
@@ -32,6 +35,7 @@ EXIT_TIMEOUT_S = 30.0
 _PR_SET_PDEATHSIG = 1
 _MFD_CLOEXEC = 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
+_get_cpu_quota = cache(find_cpu_quota)
 
 
 class WorkerExitError(RuntimeError):
@@ -43,10 +47,9 @@ class WorkerStallError(WorkerExitError):
 
 
 def get_core_count() -> int:
-    """Return the number of cores that this process may run on."""
-    if psutil.LINUX:
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
+    """Return the number of cores that this process may run on, and that its quota can keep busy."""
+    core_count = len(os.sched_getaffinity(0)) if psutil.LINUX else os.cpu_count() or 1
+    return math.ceil(min(core_count, _get_cpu_quota()))
 
 
 def set_parent_death_signal() -> None:

@@ -7,10 +7,12 @@ import contextlib
 import ctypes
 import math
 import mmap
+import platform
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.system_limits import is_overcommit_disabled, list_address_space_limits
 
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
@@ -53,20 +55,31 @@ def retain_heap() -> None:
         _MALLOPT(_M_TRIM_THRESHOLD, -1)
 
 
+def _has_glibc_allocator() -> bool:
+    """Return False for another C library, and if an allocator such as jemalloc is preloaded."""
+    if platform.libc_ver()[0] != "glibc":
+        return False
+    functions = _LIBC.malloc, ctypes.CDLL("libc.so.6").malloc
+    return len({ctypes.cast(function, ctypes.c_void_p).value for function in functions}) == 1
+
+
 def reserve_huge_heap() -> None:
-    """Add a free range of huge pages to the C heap, so that trim_heap causes few page faults."""
-    if _MALLOPT is None:
+    """Add a free range of huge pages to glibc's heap, so that trim_heap causes few page faults.
+
+    The range only saves time, so it is omitted wherever unused address space has a cost.
+    """
+    if not _has_glibc_allocator() or list_address_space_limits() or is_overcommit_disabled():
         return
     retain_heap()
     _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
     trim_heap()
     heap_end = _LIBC.sbrk(ctypes.c_ssize_t(0))
     for byte_count in (2**22, 2**19, 2**16):  # glibc would use the heap's free blocks first
-        while _LIBC.malloc(byte_count) < heap_end - byte_count:
+        while (address := _LIBC.malloc(byte_count)) and address < heap_end - byte_count:
             pass
-    addresses = [_LIBC.malloc(_HUGE_HEAP_BLOCK_BYTES) for _ in range(_HUGE_HEAP_BLOCK_COUNT)]
+    blocks = [_LIBC.malloc(_HUGE_HEAP_BLOCK_BYTES) for _ in range(_HUGE_HEAP_BLOCK_COUNT)]
     # The last block is never freed or touched. It keeps glibc from unmapping the others.
-    for address in addresses[:-1]:
+    for address in list(filter(None, blocks))[:-1]:
         start = ctypes.c_void_p(address + -address % mmap.PAGESIZE)
         _LIBC.madvise(start, _HUGE_HEAP_BLOCK_BYTES + mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
         _LIBC.free(ctypes.c_void_p(address))

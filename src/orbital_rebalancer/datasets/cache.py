@@ -29,8 +29,14 @@ _Record = TypeVar("_Record")
 
 
 def get_cache_directory() -> Path:
-    configured = os.environ.get(DIRECTORY_VARIABLE)
-    return Path(configured or platformdirs.user_cache_dir("orbital-rebalancer")).absolute()
+    if configured := os.environ.get(DIRECTORY_VARIABLE):
+        return Path(configured).absolute()
+    with suppress(RuntimeError):  # Older versions of platformdirs return a path with "~" instead.
+        if (directory := platformdirs.user_cache_path("orbital-rebalancer")).is_absolute():
+            return directory
+    raise ResourceError(
+        f"this user has no home directory for the cache. Set {DIRECTORY_VARIABLE} to a directory."
+    )
 
 
 def get_limit_bytes() -> int:

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import psutil
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
@@ -20,6 +19,7 @@ from orbital_rebalancer.base.legacy_readers import (
     is_orientation_ignored,
     is_resuming,
 )
+from orbital_rebalancer.base.system_limits import list_address_space_limits, list_memory_limits
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
@@ -354,9 +354,10 @@ def _describe_images(images: Sequence[LoadedImage]) -> list[str]:
 
 def _check_memory(image_bytes: int) -> None:
     required_bytes = _PEAK_COPY_COUNT * image_bytes
-    available_bytes = psutil.virtual_memory().available
+    available_bytes, _, source = min(list_memory_limits() + list_address_space_limits())
     if required_bytes > available_bytes:
         raise InputError(
             f"too little memory: decoding data.source needs {required_bytes / 1e9:.1f} GB and "
-            f"{available_bytes / 1e9:.1f} GB is available. Lower data.tile_size or set data.bands"
+            f"{available_bytes / 1e9:.1f} GB is available, as limited by {source}. Lower "
+            "data.tile_size or set data.bands"
         )

@@ -24,6 +24,7 @@ from orbital_rebalancer.datasets.source_image import (
     check_image_shape,
     find_band_axis,
 )
+from orbital_rebalancer.datasets.zip_members import require_readable_members
 
 MAX_UNPACKED_ZIP_BYTES = 64 * 10**9
 MAX_UNPACKED_NPZ_BYTES = 8 * 10**9
@@ -100,6 +101,7 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
             names = [
                 name for name in members if not any(map(_is_hidden, PurePosixPath(name).parts))
             ]
+            require_readable_members(source, map(members.__getitem__, _select_images(names)))
             parent_pid = os.getpid()
 
             @cache
@@ -190,6 +192,7 @@ def read_npz(
                 if key not in names:
                     raise ValueError(f"no array {key!r}; it has {', '.join(names) or 'none'}")
             keys = [key for key in (*required_keys, *optional_keys) if key in names]
+            require_readable_members(source, (archive.getinfo(names[key]) for key in keys))
             for key in keys:
                 with archive.open(names[key]) as file:
                     is_version_1 = np.lib.format.read_magic(file) == (1, 0)

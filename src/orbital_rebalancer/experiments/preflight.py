@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError, ResourceError
+from orbital_rebalancer.base.system_limits import list_process_limits
 from orbital_rebalancer.experiments.worker import execute_task
-from orbital_rebalancer.runs.resources import measure_available_resources
+from orbital_rebalancer.runs.resources import Resources, measure_available_resources
+from orbital_rebalancer.runtime.process_limits import count_processes
 from orbital_rebalancer.scenario.schema import Scenario
 
 USABLE_RESOURCE_SHARE = 0.8
@@ -107,12 +109,12 @@ def validate_cells(
         if reason := report.get("shortfall") or (is_refused and report.get("reason")):
             raise InputError(f"{format_labels(labels)}: {reason}")
     _print_notices(cells, reports)
-    available = measure_available_resources(directory)
-    fitting_counts = [
-        getattr(available, name) / report[f"estimated_{name}"]
-        for name in ("memory_bytes", "disk_bytes")
-        for report in reports.values()
-        if report["valid"]
-    ]
+    available, process_limits = measure_available_resources(directory), list_process_limits()
+    fitting_counts = []
+    for report in (report for report in reports.values() if report["valid"]):
+        required = Resources(report["estimated_memory_bytes"], report["estimated_disk_bytes"])
+        process_count = count_processes(report["satellite_count"])
+        fitting_counts.append(available.compute_fitting_count(required))
+        fitting_counts += [limit.available_count / process_count for limit in process_limits]
     reasons = [reports.get(index, {}).get("reason") for index in range(len(cells))]
     return reasons, int(USABLE_RESOURCE_SHARE * min(fitting_counts, default=1))

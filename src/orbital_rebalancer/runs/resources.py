@@ -5,9 +5,9 @@ import shutil
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.system_limits import is_stored_in_memory, list_memory_limits
 from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -25,40 +25,54 @@ from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.outputs import find_existing_ancestor, require_empty_directory
 from orbital_rebalancer.scenario.schema import Scenario
 
-CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
-
 
 class Resources(msgspec.Struct, frozen=True):
     memory_bytes: int
     disk_bytes: int
 
 
-def measure_available_resources(output_directory: Path) -> Resources:
+class AvailableResources(Resources, frozen=True):
+    memory_source: str = "this machine"
+    """What sets the limit of memory_bytes."""
+    is_disk_in_memory: bool = False
+    """Whether the output directory is on a file system such as /dev/shm."""
+
+    def count_used_memory_bytes(self, required: Resources) -> int:
+        return required.memory_bytes + required.disk_bytes * self.is_disk_in_memory
+
+    def compute_fitting_count(self, required: Resources) -> float:
+        """Return how many runs fit at once, if each needs required."""
+        memory_count = self.memory_bytes / self.count_used_memory_bytes(required)
+        return min(memory_count, self.disk_bytes / required.disk_bytes)
+
+
+def measure_available_resources(output_directory: Path) -> AvailableResources:
     """Return the free memory, and the disk space for output_directory.
 
     A tile cache on the same file system counts as space: a run links to its files or evicts them.
     """
-    memory_bytes = psutil.virtual_memory().available
-    with contextlib.suppress(OSError, ValueError):  # no cgroup v2, or its limit is "max"
-        limit_bytes = int((CGROUP_DIRECTORY / "memory.max").read_text())
-        usage = dict(map(str.split, (CGROUP_DIRECTORY / "memory.stat").read_text().splitlines()))
-        memory_bytes = min(memory_bytes, limit_bytes - int(usage["anon"]))
+    memory_bytes, _, memory_source = min(list_memory_limits())
     directory = find_existing_ancestor(output_directory)
     disk_bytes, device = shutil.disk_usage(directory).free, directory.stat().st_dev
     with contextlib.suppress(FileNotFoundError):  # another run is evicting
         for path in get_cache_directory().glob("entries/*/*.tiles"):
             stat = path.stat()
             disk_bytes += stat.st_size if stat.st_dev == device else 0
-    return Resources(memory_bytes, disk_bytes)
+    return AvailableResources(
+        memory_bytes, disk_bytes, memory_source, is_stored_in_memory(directory)
+    )
 
 
-def describe_shortfall(required: Resources, available: Resources) -> str | None:
+def describe_shortfall(required: Resources, available: AvailableResources) -> str | None:
     """Return which resource is too small, or None if both suffice."""
-    if required.memory_bytes > available.memory_bytes:
+    if (memory_bytes := available.count_used_memory_bytes(required)) > available.memory_bytes:
+        remedy = "Use fewer satellites, or several hosts with `launch`."
+        if required.memory_bytes <= available.memory_bytes:
+            remedy = "The output directory's file system is in memory; choose one on a disk."
         return (
-            f"too little memory: the run needs about {format_bytes(required.memory_bytes)} and "
-            f"{format_bytes(available.memory_bytes)} is available. Use fewer satellites, or "
-            "several hosts with `launch`."
+            f"too little memory: the run needs about {format_bytes(memory_bytes)} and "
+            f"{format_bytes(available.memory_bytes)} is available, as limited by "
+            f"{available.memory_source}. {remedy}"
         )
     if required.disk_bytes > available.disk_bytes:
         return (
@@ -69,7 +83,7 @@ def describe_shortfall(required: Resources, available: Resources) -> str | None:
     return None
 
 
-def require_resources(required: Resources, available: Resources) -> None:
+def require_resources(required: Resources, available: AvailableResources) -> None:
     if shortfall := describe_shortfall(required, available):
         raise InputError(shortfall)
 

@@ -17,7 +17,7 @@ from orbital_rebalancer.runs.resources import (
     describe_shortfall,
     measure_available_resources,
 )
-from orbital_rebalancer.runtime.cluster import describe_descriptor_shortfall
+from orbital_rebalancer.runtime.process_limits import describe_limit_shortfall
 from orbital_rebalancer.scenario.loader import apply_overrides
 
 
@@ -43,6 +43,6 @@ def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
         "available_memory_bytes": available.memory_bytes,
         "available_disk_bytes": available.disk_bytes,
         "shortfall": describe_shortfall(required, available)
-        or describe_descriptor_shortfall(inputs.world.satellite_count, 1),
+        or describe_limit_shortfall(inputs.world.satellite_count, 1),
         "notices": inputs.notices,
     }

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import resource
 import shutil
 import sys
 import time
@@ -46,6 +45,7 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.log_state import LogState, read_log_state
 from orbital_rebalancer.runtime.model_workers import ModelWorkers, count_model_workers
+from orbital_rebalancer.runtime.process_limits import raise_soft_limits
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
@@ -60,9 +60,6 @@ from orbital_rebalancer.storage.commit_log import LogUnavailableError
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
 
-DESCRIPTORS_PER_SATELLITE = 3
-"""A listener and both ends of the control socket. Several hosts add a second listener."""
-DESCRIPTOR_RESERVE = 512
 MIN_HUGE_HEAP_PARAMETER_COUNT = 2**22
 """With a smaller model, partly used huge pages would be much of a satellite's memory."""
 LOG_CLIENT_TIMEOUT_S = 330.0
@@ -106,23 +103,6 @@ def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> by
     return wait_for_result(task)
 
 
-def _count_descriptors(satellite_count: int, host_count: int) -> int:
-    descriptor_count = DESCRIPTORS_PER_SATELLITE + (host_count > 1)
-    return descriptor_count * (satellite_count // host_count + 1) + DESCRIPTOR_RESERVE
-
-
-def describe_descriptor_shortfall(satellite_count: int, host_count: int) -> str | None:
-    """Return None if the hard limit of open files suffices for one host's share of satellites."""
-    required_count = _count_descriptors(satellite_count, host_count)
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit >= required_count:
-        return None
-    return (
-        f"{-(-satellite_count // host_count)} satellites need {required_count} open files, but "
-        f"`ulimit -Hn` is {hard_limit}"
-    )
-
-
 def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
     """Bind this host's ports. Raise InputError if the host cannot hold its satellites.
 
@@ -130,12 +110,7 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Clu
     """
     retain_open_descriptors()
     satellite_count = job.world.satellite_count
-    host_count = max(len(deployment.hosts), 1)
-    if shortfall := describe_descriptor_shortfall(satellite_count, host_count):
-        raise InputError(shortfall)
-    required_count = _count_descriptors(satellite_count, host_count)
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
+    raise_soft_limits(satellite_count, max(len(deployment.hosts), 1))
     if len(deployment.hosts) > 1 and job.scenario.cluster.etcd_endpoints:
         # Bad options are reported before the wait for etcd.
         build_topology(job.scenario, deployment, fingerprint, satellite_count).close()

@@ -19,6 +19,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.base.parallel import get_core_count, map_in_threads
 from orbital_rebalancer.base.scratch import retain_heap
+from orbital_rebalancer.base.system_limits import list_memory_limits
 from orbital_rebalancer.datasets.dataset import LabelledTiles
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.recipe import Recipe
@@ -36,6 +37,8 @@ from orbital_rebalancer.training.trainer import Trainer
 WORKER_BYTES_PER_PARAMETER = 48
 """The model, its gradient, the broadcast and the update while it is encoded."""
 WORKER_MEMORY_BYTES = 6 * 2**30
+MAX_WORKER_MEMORY_SHARE = 0.25
+"""Of all workers together, and of the memory that the machine or its cgroup allows."""
 MAX_INLINE_PARAMETER_COUNT = 2**17
 """A smaller NumPy model trains in its satellite's process, within a time slice."""
 UPDATE_VALUES_PER_PARAMETER = 1.05
@@ -102,7 +105,9 @@ def count_model_workers(model: Model) -> int:
     """Return the number of workers on this host, which is 0 for a small NumPy model."""
     if model.layout.size <= MAX_INLINE_PARAMETER_COUNT and isinstance(model, Network):
         return 0
-    affordable_count = WORKER_MEMORY_BYTES // (WORKER_BYTES_PER_PARAMETER * model.layout.size)
+    limit_bytes = min(limit.total_count for limit in list_memory_limits())
+    budget_bytes = min(WORKER_MEMORY_BYTES, int(MAX_WORKER_MEMORY_SHARE * limit_bytes))
+    affordable_count = budget_bytes // (WORKER_BYTES_PER_PARAMETER * model.layout.size)
     return max(min(get_core_count(), affordable_count), 1)
 
 

@@ -1,5 +1,6 @@
 """Mutual TLS from one shared secret: every host derives the same certificate authority."""
 
+import errno
 import hashlib
 import os
 import secrets
@@ -59,7 +60,10 @@ def read_secret(secret_file: Path | None = None) -> str | None:
 
 
 def get_local_directory() -> Path:
-    """Return the directory of this user's secret for loopback, and of its PEM files."""
+    """Return the directory of this user's secret for loopback, and of its PEM files.
+
+    Its first part is "~" if the user has no home directory.
+    """
     state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
     return Path(state_directory, "orbital-rebalancer", "loopback")
 
@@ -69,6 +73,8 @@ def load_local_secret() -> str:
     directory = get_local_directory()
     path = directory / "secret"
     try:
+        if directory.parts[0] == "~":
+            raise FileNotFoundError(errno.ENOENT, "this user has no home directory")
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         directory.chmod(0o700)
         with lock_file(directory / "lock"):

@@ -1,0 +1,79 @@
+"""Sources that this machine cannot read or hold are refused once, with the cause."""
+
+import pwd
+import resource
+import zipfile
+
+import numpy as np
+import psutil
+import pytest
+from cgroup_support import emulate_cgroup
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE, get_cache_directory
+from orbital_rebalancer.datasets.dataset import load_dataset
+from orbital_rebalancer.datasets.sources import open_source
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.transport.credentials import load_local_secret
+
+LIMIT_BYTES = 2**29
+
+
+def write_relabelled_zip(path, names, attribute, value):
+    """Change an attribute of the last member in the central directory."""
+    with zipfile.ZipFile(path, "w") as archive:
+        for name in names:
+            archive.writestr(name, b"content")
+        setattr(archive.getinfo(names[-1]), attribute, value)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("file_name", "names"),
+    [("a.zip", ["A/0.png", "B/0.png"]), ("a.npz", ["labels.npy", "images.npy"])],
+)
+@pytest.mark.parametrize(
+    ("attribute", "value", "cause"),
+    [("compress_type", 9, "Deflate64"), ("compress_type", 6, "method 6"), ("flag_bits", 1, "encr")],
+)
+def test_unreadable_zip_member_names_its_cause(tmp_path, file_name, names, attribute, value, cause):
+    path = write_relabelled_zip(tmp_path / file_name, names, attribute, value)
+    with pytest.raises(InputError, match=f"{names[-1]} .*{cause}.*Unpack"), open_source(path, None):
+        pass
+
+
+def test_unreadable_zip_member_that_is_no_image_is_skipped(tmp_path):
+    names = ["A/0.png", "B/0.png", "notes.txt"]
+    path = write_relabelled_zip(tmp_path / "a.zip", names, "compress_type", 9)
+    with open_source(path, None) as listing:
+        assert len(listing.readers) == 2
+
+
+@pytest.mark.parametrize("source", ["memory.max", "ulimit -v"])
+def test_resized_images_must_fit_in_the_limits_of_the_job(tmp_path, monkeypatch, source):
+    if source == "memory.max":
+        emulate_cgroup(monkeypatch, tmp_path, {"memory.max": LIMIT_BYTES})
+    else:
+        limits = {resource.RLIMIT_AS: psutil.Process().memory_info().vms + LIMIT_BYTES}
+        monkeypatch.setattr(
+            resource, "getrlimit", lambda kind: (limits.get(kind, resource.RLIM_INFINITY),) * 2
+        )
+    images = np.random.default_rng(0).integers(0, 256, (4000, 8, 8, 3), np.uint8)
+    np.savez(path := tmp_path / "images.npz", images=images, labels=np.arange(len(images)) % 2)
+    scenario = load_scenario(None, {"data.source": str(path), "data.tile_size": 128})
+    with pytest.raises(InputError, match=f"too little memory: decoding .*{source}"):
+        load_dataset(scenario)
+
+
+@pytest.mark.parametrize(
+    ("function", "variable"),
+    [(get_cache_directory, DIRECTORY_VARIABLE), (load_local_secret, "XDG_STATE_HOME")],
+)
+def test_user_without_a_home_directory_gets_a_remedy(tmp_path, monkeypatch, function, variable):
+    for name in ("HOME", "XDG_CACHE_HOME", variable):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr(pwd, "getpwuid", {}.__getitem__)
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InputError, match=f"no home directory.*{variable}"):
+        function()
+    assert not list(tmp_path.iterdir())
