@@ -16,8 +16,8 @@ class MomentumSgd(ClientAlgorithm):
             task.model.parameters -= task.learning_rate * momentum
         return task.model.parameters - task.start_parameters
 
-    def count_flops(self):
-        """Return the operations beyond those of plain SGD: per sample, and per round."""
+    def count_parameter_flops(self):
+        """Return the operations on parameters beyond plain SGD: per sample, and per round."""
         return 2 * self.layout.size / self.recipe.batch_size, 0
 
 

@@ -5,6 +5,7 @@ import pytest
 from checker.recording import get_codes
 
 from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.protocol import model_server
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Sent
 from orbital_rebalancer.simulation.driver import InProcessCluster
@@ -47,6 +48,8 @@ def run_round(edit=lambda schedule: None, overrides=None):
         ("sample_cost", 0.99, {"training-too-fast"}),
         ("fixed_sample_cost", 0.9, {"training-too-fast"}),
         ("server_s", 0.9, {"uncharged-ground-time"}),
+        ("sample_cost", 1.01, {"wrong-training-charge"}),
+        ("fixed_sample_cost", 1.1, {"wrong-training-charge"}),
     ],
 )
 def test_undercharged_round_cost(monkeypatch, overrides, field, factor, expected_codes):
@@ -58,6 +61,19 @@ def test_undercharged_round_cost(monkeypatch, overrides, field, factor, expected
 
     monkeypatch.setattr(strategy, "compute_round_cost", compute_lower_cost)
     assert get_codes(run_round(overrides=overrides).check_history()) == expected_codes
+
+
+@pytest.mark.parametrize("field", ["sample_cost", "fixed_sample_cost"])
+def test_wrong_scale_shared_by_the_planner_and_the_log(monkeypatch, field):
+    compute_round_cost = strategy.compute_round_cost
+
+    def compute_higher_cost(*arguments):
+        cost = compute_round_cost(*arguments)
+        return cost._replace(**{field: 1.1 * getattr(cost, field)})
+
+    for module in (strategy, model_server):
+        monkeypatch.setattr(module, "compute_round_cost", compute_higher_cost)
+    assert get_codes(run_round().check_history()) == {"wrong-training-charge"}
 
 
 def test_uncharged_round_overhead():
@@ -88,7 +104,10 @@ def test_training_without_light_time():
         hop, training = schedule.hops[0], schedule.training
         training["start_s"][training["satellite"] == hop["target"]] = hop["end_s"]
 
-    assert get_codes(run_round(train_at_end_of_hop).check_history()) == {"causality"}
+    assert get_codes(run_round(train_at_end_of_hop).check_history()) == {
+        "causality",
+        "wrong-training-charge",
+    }
 
 
 @pytest.mark.parametrize(

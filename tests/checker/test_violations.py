@@ -35,7 +35,12 @@ from orbital_rebalancer.records.tiles import compute_checksums, get_stored_check
 COMPLETE_JOURNAL_BYTES = 2**40
 EDITS = []
 expect_code = partial(register_edit, EDITS)
-CODES_TESTED_SEPARATELY = {"summary-mismatch", "restored-without-archive", "deleted-last-copy"}
+CODES_TESTED_SEPARATELY = {
+    "wrong-training-charge",
+    "summary-mismatch",
+    "restored-without-archive",
+    "deleted-last-copy",
+}
 
 
 def find_handoff(run):

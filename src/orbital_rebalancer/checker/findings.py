@@ -25,7 +25,8 @@ _CODES = {
     "budget-exceeded",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
     "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
-    "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap",
+    "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap "
+    "wrong-training-charge",
     "records": "history-malformed history-incomplete unlogged-plan summary-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}

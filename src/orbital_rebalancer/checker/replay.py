@@ -39,6 +39,7 @@ from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.summary import select_results
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.training_charges import check_training_charges
 from orbital_rebalancer.checker.transfers import TransferCheck
 from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.history import LoadDebited, Recovered
@@ -112,6 +113,7 @@ class Replay:
             check_contributions(log, history, self._trainings, rates, min_participation, findings)
             check_links(log, history, self._traffic, self._bundles.parcels, contacts, findings)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
+            check_training_charges(self._scenario, log, rates, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)

@@ -24,7 +24,12 @@ from orbital_rebalancer.training.checkpoint import (
     decode_checkpoint,
     encode_checkpoint,
 )
-from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
+from orbital_rebalancer.training.cost import (
+    compute_nominal_ratio,
+    compute_round_cost,
+    count_server_flops,
+    count_trainer_work,
+)
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.round import (
@@ -91,7 +96,6 @@ class ModelServer:
         layout, broadcast = self._layout, self.build_broadcast(schedule)
         codec = get_components(layout, schedule.get_recipe()).update_codec
         cost = compute_round_cost(schedule.get_recipe(), layout, scenario)
-        nominal_flops = cost.server_s * scenario.ground.flops
         return RoundSpec(
             broadcast_hash=xxh3_64_intdigest(broadcast.data),
             broadcast_byte_count=len(broadcast),
@@ -99,7 +103,8 @@ class ModelServer:
             value_count=codec.value_count,
             sample_cost=cost.sample_cost,
             fixed_sample_cost=cost.fixed_sample_cost,
-            server_flops=nominal_flops / compute_nominal_ratio(layout, scenario),
+            server_flops=count_server_flops(schedule.get_recipe(), layout),
+            trainer_work=count_trainer_work(schedule.get_recipe(), layout),
         )
 
     def build_round_header(self, schedule: Schedule, scenario: Scenario) -> RoundHeader:

@@ -261,8 +261,9 @@ class TrainingSettings(Section, frozen=True):
     flops: Annotated[
         Positive | None,
         describe_key(
-            "A satellite's operations per second, for the server's step. If unset: `tiles_per_s` "
-            "x 5e11 x `model_bytes` / 1e8 x `data.tile_bytes` / 27e6, but at most 1e12."
+            "A satellite's operations per second on parameters, as in the codecs and the server's "
+            "step. If unset: `tiles_per_s` x 5e11 x `model_bytes` / 1e8 x `data.tile_bytes` / "
+            "27e6, but at most 1e12."
         ),
     ] = None
     samples_per_round: Annotated[

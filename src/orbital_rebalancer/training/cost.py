@@ -1,4 +1,9 @@
-"""What a round with a recipe costs in mission terms."""
+"""What a round with a recipe costs in mission terms.
+
+The real tiles and model are scaled down by different ratios, so there are two kinds of work. Work
+on tiles is charged in proportion to a sample of plain SGD. Work on parameters is multiplied by the
+nominal ratio and charged at its processor's flops, on a trainer as on the server.
+"""
 
 from typing import NamedTuple
 
@@ -6,6 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
+from orbital_rebalancer.records.work import CODEC_FLOPS, TrainerWork
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import count_factor_flops
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -13,9 +19,6 @@ from orbital_rebalancer.training.packing import count_packed_bytes
 from orbital_rebalancer.training.round import count_exact_values, get_components
 from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
 from orbital_rebalancer.training.whitening import count_whitening_flops
-
-CODEC_FLOPS = 8
-"""Operations to round and pack one value, or to unpack and scale it."""
 
 
 class RoundCost(NamedTuple):
@@ -27,9 +30,9 @@ class RoundCost(NamedTuple):
     carry_bits: float
     """What a sum grows by each time that its term count doubles."""
     sample_cost: float
-    """Operations per sample, relative to a sample of plain SGD."""
+    """A trainer's time per sample, relative to a sample of plain SGD."""
     fixed_sample_cost: float
-    """Operations per round, in samples of plain SGD."""
+    """A trainer's time per round, in samples of plain SGD."""
     server_s: float
 
     def count_sum_bits(self, term_counts: FloatArray | int) -> FloatArray:
@@ -44,27 +47,52 @@ def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
     return 8 * scenario.training.model_bytes / (FLOAT_BITS * layout.size)
 
 
-def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> RoundCost:
-    """Training n samples takes (fixed_sample_cost + sample_cost * n) / tiles_per_s."""
-    client, server, update_codec, broadcast_codec, is_shaped = get_components(layout, recipe)
-    ratio = compute_nominal_ratio(layout, scenario)
-    plane_bits = 8 * count_packed_bytes(update_codec.value_count, 1)
-    sample_flops, round_flops = client.count_flops()
-    codec_flops = CODEC_FLOPS * update_codec.value_count
-    if recipe.broadcast_bits != FLOAT_BITS:
-        codec_flops += CODEC_FLOPS * layout.size * (1 + len(server.broadcast_names))
-    moment_flops, whitening_flops = count_whitening_flops(layout, recipe)
-    round_flops += moment_flops
-    server_flops = server.count_flops() + codec_flops + whitening_flops
+def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
+    client, server, _, broadcast_codec, _ = get_components(layout, recipe)
+    sample_flops, round_flops = client.count_parameter_flops()
+    moment_flops, _ = count_whitening_flops(layout, recipe)
+    vector_count = 1 + len(server.broadcast_names)
+    return TrainerWork(
+        pass_flops=layout.sample_flops,
+        tile_flops=client.count_flops(),
+        parameter_flops=(sample_flops, round_flops + moment_flops),
+        decoded_value_count=vector_count * broadcast_codec.model_codec.value_count,
+    )
+
+
+def _count_codec_flops(recipe: Recipe, layout: ParameterLayout) -> float:
+    """Return the operations on one broadcast and one update, which are equal at both ends."""
+    value_count = get_components(layout, recipe).update_codec.value_count
+    value_count += count_exact_values(layout, recipe)
+    return CODEC_FLOPS * (value_count + count_trainer_work(recipe, layout).decoded_value_count)
+
+
+def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
+    """Return the real operations from the sum of the updates to the next broadcast."""
+    client, server, _, _, is_shaped = get_components(layout, recipe)
+    _, whitening_flops = count_whitening_flops(layout, recipe)
+    flops = server.count_flops() + _count_codec_flops(recipe, layout) + whitening_flops
     if is_shaped:
         factor_flops = count_factor_flops(layout, client.recipe)
-        server_flops += 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
+        shaping_flops = 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
+        flops += (1 + len(server.broadcast_names)) * shaping_flops
+    return flops
+
+
+def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> RoundCost:
+    """Training n samples takes (fixed_sample_cost + sample_cost * n) / tiles_per_s."""
+    _, _, update_codec, broadcast_codec, _ = get_components(layout, recipe)
+    ratio, work = compute_nominal_ratio(layout, scenario), count_trainer_work(recipe, layout)
+    plane_bits = 8 * count_packed_bytes(update_codec.value_count, 1)
+    samples_per_flop = ratio * scenario.training.tiles_per_s / scenario.get_satellite_flops()
+    sample_flops, round_flops = work.parameter_flops
+    round_flops += _count_codec_flops(recipe, layout)
     return RoundCost(
         broadcast_bits=ratio * 8 * broadcast_codec.byte_count,
         update_bits=ratio
         * (64 * count_exact_values(layout, recipe) + recipe.update_bits * plane_bits),
         carry_bits=ratio * plane_bits,
-        sample_cost=1 + sample_flops / layout.sample_flops,
-        fixed_sample_cost=(round_flops + codec_flops) / layout.sample_flops,
-        server_s=ratio * server_flops / scenario.ground.flops,
+        sample_cost=1 + work.tile_flops[0] / work.pass_flops + samples_per_flop * sample_flops,
+        fixed_sample_cost=work.tile_flops[1] / work.pass_flops + samples_per_flop * round_flops,
+        server_s=ratio * count_server_flops(recipe, layout) / scenario.ground.flops,
     )

@@ -51,6 +51,8 @@ def fits_range(matrices: Iterable[Matrix], vector: Float32Array, limit: float) -
 
 class ModelCodec(Protocol):
     byte_count: int
+    value_count: int
+    """The rounded values of a vector. The others are copied or omitted."""
 
     def can_encode(self, vector: Float32Array) -> bool:
         """Return whether every weight of the finite vector is within the codec's range."""
@@ -84,6 +86,7 @@ class GridCodec:
             sizes += [matrix.output_count, count_packed_bytes(weight_count, width)]
         self._boundaries = np.cumsum(sizes, dtype=np.int64)[:-1]
         self.byte_count = sum(sizes)
+        self.value_count = sum(part.input_count * part.output_count for part in self.matrices)
 
     def can_encode(self, vector: Float32Array) -> bool:
         widths = self._widths.items()

@@ -164,6 +164,7 @@ class ShapedCodec:
             + sum(sum(matrix.shape) // 4 + 48 for matrix in self.matrices),
         )
         self.byte_count = self.grid_codec.byte_count + 4 * len(self._sizes) + self._stream_bytes
+        self.value_count = self.grid_codec.value_count + sum(self._sizes)
 
     def can_encode(self, vector: Float32Array) -> bool:
         is_in_range = fits_range(self.matrices, vector, MAX_SHAPED_WEIGHT)

@@ -49,6 +49,9 @@ class FactorReporter(ClientAlgorithm):
         estimation = count_factor_flops(self.layout, self.recipe).estimation
         return sample_flops, round_flops + TILE_COUNT * (self.layout.sample_flops + estimation)
 
+    def count_parameter_flops(self) -> tuple[float, float]:
+        return self.inner.count_parameter_flops()
+
 
 def ensure_factors(client: ClientAlgorithm) -> ClientAlgorithm:
     """Return a client that sends both factors, in the blocks that its recipe defines."""

@@ -15,5 +15,5 @@ class ProximalSgd(LocalSgd):
         distance *= self.recipe.proximal_weight
         gradient += distance
 
-    def count_flops(self) -> tuple[float, float]:
+    def count_parameter_flops(self) -> tuple[float, float]:
         return 3 * self.layout.size / self.recipe.batch_size, 0.0

@@ -124,7 +124,17 @@ class ClientAlgorithm(ABC):
         return {}
 
     def count_flops(self) -> tuple[float, float]:
-        """Return the operations beyond those of plain SGD: per sample, and per round."""
+        """Return the operations on tiles beyond those of plain SGD: per sample, and per round.
+
+        They grow with a tile's pixels, as passes through the model do.
+        """
+        return 0.0, 0.0
+
+    def count_parameter_flops(self) -> tuple[float, float]:
+        """Return the operations that do not depend on a tile's size: per sample, and per round.
+
+        They grow with the model's parameters, as the server's step does.
+        """
         return 0.0, 0.0
 
 

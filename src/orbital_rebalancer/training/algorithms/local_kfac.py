@@ -84,8 +84,12 @@ class LocalKfac(ClientAlgorithm):
         return direction
 
     def count_flops(self) -> tuple[float, float]:
-        flops, batch_size = count_factor_flops(self.layout, self.recipe), self.recipe.batch_size
+        estimation = count_factor_flops(self.layout, self.recipe).estimation
         period, window = self._plan_factor_steps()
-        refresh = window * batch_size * flops.estimation + flops.inversion
+        share = window / period  # The fixed part completes the first window.
+        return share * estimation, (1 - share) * window * self.recipe.batch_size * estimation
+
+    def count_parameter_flops(self) -> tuple[float, float]:
+        flops, (period, _) = count_factor_flops(self.layout, self.recipe), self._plan_factor_steps()
         step = flops.application + (4 if self.recipe.local_momentum else 1) * self.layout.size
-        return (step + refresh / period) / batch_size, refresh
+        return (step + flops.inversion / period) / self.recipe.batch_size, flops.inversion

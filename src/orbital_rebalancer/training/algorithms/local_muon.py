@@ -90,10 +90,15 @@ class LocalMuon(ClientAlgorithm):
         return _scale_norm(direction, ratio * math.sqrt(matrix.output_count))
 
     def count_flops(self) -> tuple[float, float]:
+        estimation = count_factor_flops(self.layout, self.recipe).estimation
+        share = 1 / count_refresh_steps(self.recipe)  # The fixed part completes the first batch.
+        return share * estimation, (1 - share) * self.recipe.batch_size * estimation
+
+    def count_parameter_flops(self) -> tuple[float, float]:
         flops, batch_size = count_factor_flops(self.layout, self.recipe), self.recipe.batch_size
         step = flops.application + ELEMENTWISE_FLOPS * self.layout.size
         for short, long in (sorted(matrix.shape) for matrix in self.layout.matrices):
             # The Gram matrix is symmetric, so it takes half the operations of the last product.
             step += NEWTON_SCHULZ_STEP_COUNT * (3 * long + 2 * short + 6) * short**2
-        refresh = batch_size * flops.estimation + flops.inversion
-        return (step + refresh / count_refresh_steps(self.recipe)) / batch_size, refresh
+        step += flops.inversion / count_refresh_steps(self.recipe)
+        return step / batch_size, flops.inversion

@@ -169,6 +169,9 @@ class MeteredClient(ClientAlgorithm):
         sample_flops, round_flops = map(max, self.inner.count_flops(), self._probed_flops)
         return sample_flops, round_flops
 
+    def count_parameter_flops(self) -> tuple[float, float]:
+        return self.inner.count_parameter_flops()
+
     @cached_property
     def _probed_flops(self) -> tuple[float, float]:
         small, large = (count * self.recipe.batch_size for count in PROBE_BATCH_COUNTS)

@@ -30,7 +30,7 @@ class ScaffoldClient(LocalSgd):
     def get_statistic_shapes(self) -> TensorShapes:
         return {part.name: part.shape for part in self.layout.trainable}
 
-    def count_flops(self) -> tuple[float, float]:
+    def count_parameter_flops(self) -> tuple[float, float]:
         return 3 * self.layout.size / self.recipe.batch_size, self.layout.size
 
 
