@@ -257,7 +257,12 @@ def validate_transfers(scenario, world, snapshot, schedule):
             received[target] += tile_count
         else:
             restored[target, class_index] += tile_count
-    assert (sent <= snapshot.held_counts).all()
+    # A source can lose the tiles of an open transfer, and must then get no further one.
+    is_new = np.zeros_like(sent, bool)
+    for source, _, class_index, _ in schedule.transfers.tolist():
+        if source < world.satellite_count:
+            is_new[source, class_index] = True
+    assert (sent <= snapshot.held_counts)[is_new].all()
     assert (restored <= snapshot.missing_counts).all()
     stored_bytes = (snapshot.held_counts.sum(1) + received) * scenario.data.tile_bytes
     assert (stored_bytes <= world.storage_bytes)[received > 0].all()

@@ -49,12 +49,13 @@ def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
 
 def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
     client, server, _, broadcast_codec, _ = get_components(layout, recipe)
-    sample_flops, round_flops = client.count_parameter_flops()
+    sample_flops, round_flops = map(float, client.count_parameter_flops())
+    sample_tile_flops, round_tile_flops = map(float, client.count_flops())
     moment_flops, _ = count_whitening_flops(layout, recipe)
     vector_count = 1 + len(server.broadcast_names)
     return TrainerWork(
-        pass_flops=layout.sample_flops,
-        tile_flops=client.count_flops(),
+        pass_flops=float(layout.sample_flops),
+        tile_flops=(sample_tile_flops, round_tile_flops),
         parameter_flops=(sample_flops, round_flops + moment_flops),
         decoded_value_count=vector_count * broadcast_codec.model_codec.value_count,
     )
@@ -76,7 +77,7 @@ def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
         factor_flops = count_factor_flops(layout, client.recipe)
         shaping_flops = 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
         flops += (1 + len(server.broadcast_names)) * shaping_flops
-    return flops
+    return float(flops)
 
 
 def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> RoundCost:
