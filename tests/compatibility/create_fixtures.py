@@ -2,17 +2,19 @@
 
 From version 3 on, the project has a second pair of runs, which a satellite leads.
 
-Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion | -misread | -rotated]
+Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-VARIANT]
 
 With -ion, version-N-ion.tar.xz has one run on an ION plan instead. With -misread, it has one on
 images and a contact table that later releases read differently or refuse. With -rotated, it has one
-on images with an orientation tag.
+on images with an orientation tag. With -features, it has runs with a user's modules, a budget and
+disk faults. create_host_fixtures.py records the runs that use etcd.
 """
 
 import io
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -79,10 +81,47 @@ b,NA,0,9000,1e9
 Total,NA,0,18000,2e9
 """
 FAULTS = "time_s,kind,target,duration_s\n30,crash,sat4,10\n"
+DISK_FAULTS = """\
+time_s,kind,target,duration_s
+10,wipe_disk,sat1,
+40,corrupt_disk,sat2,
+125,stale_disk,sat3,110
+130,wipe_disk,sat5,
+"""
+MODULES = {
+    "small_model.py": """\
+from model_settings import WIDTH
+from torch import nn
+
+
+def build_model(class_count, band_count):
+    layers = nn.Linear(band_count * 16, WIDTH), nn.ReLU(), nn.Linear(WIDTH, class_count)
+    return nn.Sequential(nn.Flatten(), *layers)
+""",
+    "model_settings.py": "WIDTH = 24\n",
+    "quota_policy.py": """\
+import numpy as np
+
+from orbital_rebalancer.planning.demand import Demand
+
+
+def compute_demand(context):
+    return Demand.from_targets(context.held_counts, np.full(context.held_counts.shape, 8))
+""",
+}
 
 
 def clear_owner(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+
+
+def kill_at_epoch(processes, directory, epoch):
+    """Kill the process groups once the run in directory has begun epoch."""
+    path = directory / "progress.json"
+    while not path.exists() or json.loads(path.read_text())["epoch"] < epoch:
+        assert all(process.poll() is None for process in processes)
+    for process in processes:
+        os.killpg(process.pid, signal.SIGKILL)
 
 
 def create_runs(project, source_directory, prefix, aggregator_options, kill_epoch):
@@ -92,23 +131,50 @@ def create_runs(project, source_directory, prefix, aggregator_options, kill_epoc
     subprocess.run([*command, f"runs/{prefix}finished", "--check"], check=True, **options)
     killed = f"runs/{prefix}killed"
     with subprocess.Popen([*command, killed], start_new_session=True, **options) as process:
-        path = project / killed / "progress.json"
-        while not path.exists() or json.loads(path.read_text())["epoch"] < kill_epoch:
-            assert process.poll() is None
-        os.killpg(process.pid, signal.SIGKILL)
+        kill_at_epoch([process], project / killed, kill_epoch)
 
 
-def create_project(project, format_version, source_directory):
+def write_scenario(project, format_version):
     """Later versions use the default algorithm, which chooses its own batch size."""
     local_settings = "batch_size = 16\n" if format_version == 1 else ""
     (project / "scenario.toml").write_text(SCENARIO.format(local_settings=local_settings))
     (project / "faults.csv").write_text(FAULTS)
+
+
+def create_project(project, format_version, source_directory):
+    write_scenario(project, format_version)
     if format_version < 3:
         create_runs(project, source_directory, "", [], 2)
     else:
         create_runs(project, source_directory, "", ["--set", "training.aggregator=ground"], 2)
         options = ["--set", "training.aggregator=orbit", "--set", "training.energy_budget_wh=5000"]
         create_runs(project, source_directory, "orbit-", options, 2)
+    replace_paths(project)
+
+
+def create_feature_project(project, format_version, source_directory):
+    """For each feature, a killed run, and one that ends at a limit."""
+    write_scenario(project, format_version)
+    for name, text in (MODULES | {"disk-faults.csv": DISK_FAULTS}).items():
+        (project / name).write_text(text)
+    environment = os.environ | {"PYTHONPATH": source_directory, "PYTHONDONTWRITEBYTECODE": "1"}
+    options = {"cwd": project, "env": environment}
+    modules = "training.model=small_model:build_model planner.policy=quota_policy:compute_demand"
+    features = {
+        "modules": (f"{modules} training.aggregator=ground", "horizon_s=70"),
+        "budget": ("training.aggregator=orbit training.energy_budget_wh=80", "energy_budget_wh=25"),
+        "lease": ("training.aggregator=orbit training.energy_budget_wh=80", "horizon_s=100"),
+        "disks": ("faults.schedule=disk-faults.csv training.aggregator=ground", "horizon_s=70"),
+    }
+    for name, (settings, limit) in features.items():
+        command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml"]
+        command += [f"--set={setting}" for setting in settings.split()]
+        stopped = [*command, f"--set=training.{limit}", f"--output=runs/{name}-stopped"]
+        assert subprocess.run(stopped, check=False, **options).returncode == 3
+        if name != "lease":
+            killed = [*command, f"--output=runs/{name}-killed"]
+            with subprocess.Popen(killed, start_new_session=True, **options) as process:
+                kill_at_epoch([process], project / f"runs/{name}-killed", 3)
     replace_paths(project)
 
 
@@ -173,22 +239,26 @@ def create_rotated_project(project, format_version, source_directory):
 def replace_paths(project):
     for path in (*project.glob("run*/**/scenario.toml"), *project.glob("run*/**/run.json")):
         text = path.read_text().replace(str(project), "/original/project")
+        text = re.sub(r'("machine_hash": *)"\w+"', r'\1"original-machine"', text)
         path.unlink()
         path.write_text(text)
         path.chmod(0o444)
+
+
+def write_archive(project, name):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz"), "w:xz", preset=9) as archive:
+        archive.add(project, "project", filter=clear_owner)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         suffix = "".join(sys.argv[3:])
         variants = {
+            "-features": create_feature_project,
             "-ion": create_ion_project,
             "-misread": create_misread_project,
             "-rotated": create_rotated_project,
         }
         create = variants.get(suffix, create_project)
         create(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
-        with tarfile.open(
-            Path(__file__).with_name(f"version-{sys.argv[1]}{suffix}.tar.xz"), "w:xz"
-        ) as archive:
-            archive.add(directory, "project", filter=clear_owner)
+        write_archive(directory, f"version-{sys.argv[1]}{suffix}")

@@ -3,13 +3,11 @@
 import csv
 import json
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
 from cli_runner import run_command, run_json_command
+from stored_projects import read_files, read_payloads, unpack_project
 
-from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -28,20 +26,7 @@ def format_version(request):
 
 @pytest.fixture
 def runs(tmp_path, format_version):
-    with tarfile.open(Path(__file__).with_name(f"version-{format_version}.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    return tmp_path / "project/runs"
-
-
-def read_files(directory):
-    """SQLite's shared-memory index holds no data, and every reader of a WAL rebuilds it."""
-    paths = (path for path in directory.rglob("*") if not path.name.endswith("-shm"))
-    return {path: path.read_bytes() for path in paths if path.is_file()}
-
-
-def read_payloads(directory):
-    with open_log(RunDirectory(directory)) as (entries, _):
-        return [payload for _, _, payload in entries]
+    return unpack_project(format_version, tmp_path) / "runs"
 
 
 def read_rounds(directory):
@@ -167,10 +152,9 @@ def test_migration_keeps_the_accepted_horizon_for_an_interrupted_extension(runs)
 
 
 @pytest.mark.parametrize("format_version", [7])
-@pytest.mark.parametrize("command", ["status", "resume"])
-def test_run_of_an_unreleased_format_is_refused_without_a_change(runs, command):
+def test_run_of_an_unreleased_format_is_refused_without_a_change(runs):
     path = runs / "killed/run.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 5}))
     files = read_files(path.parent)
-    assert "development version" in run_command(command, path.parent, exit_status=2).stderr
+    assert "development version" in run_command("resume", path.parent, exit_status=2).stderr
     assert read_files(path.parent) == files

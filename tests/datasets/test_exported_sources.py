@@ -169,8 +169,8 @@ def test_sidecar_nodata_refers_to_stored_samples(tmp_path, driver, nodata, optio
         expected = np.atleast_3d(file.read_masks(1) == 0)
     assert expected.any()
     assert np.array_equal(read_image(path).is_missing, expected)
-    with select_readers(3):
-        assert not read_image(path).is_missing.any()
+    with select_readers(3):  # Release 0.3.0 did not invert miniswhite, so its samples matched.
+        assert np.array_equal(read_image(path).is_missing, expected & ("photometric" in options))
 
 
 @pytest.mark.parametrize(("tag_nodata", "bands"), [(0, [1, 2, 3]), (None, [1]), (0, [2])])

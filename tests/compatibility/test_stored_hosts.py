@@ -1,0 +1,159 @@
+"""Runs that earlier releases left on three hosts and in etcd continue after an upgrade in place."""
+
+import contextlib
+import json
+import re
+import shutil
+
+import msgspec
+import pytest
+from cli_runner import run_command, run_json_command
+from cluster_support import HOST_COUNT, Launcher, find_free_hosts
+from etcd_support import SECRET, require_etcd, wait_until
+from stored_projects import read_files, read_payloads, unpack_project
+
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.runs.copied_run import read_machine_hash
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
+
+ALL_KEYS = {"key": b"/orbital-rebalancer/", "range_end": b"/orbital-rebalancer0"}
+
+
+@pytest.fixture(scope="module")
+def etcd(tmp_path_factory):
+    require_etcd()
+    with run_local_etcd(directory := tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
+        yield cluster
+    shutil.rmtree(directory)  # It has 370 MB of preallocated files.
+
+
+@pytest.fixture
+def client(etcd):
+    with contextlib.closing(EtcdClient(etcd.endpoints, etcd.credentials, 30)) as client:
+        yield client
+
+
+@pytest.fixture(params=[1, 2, 3, 7])
+def format_version(request):
+    return request.param
+
+
+@pytest.fixture
+def project(tmp_path, format_version, etcd, client, monkeypatch):
+    """The project as if it had been recorded at this path, on this machine and with this etcd."""
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    project = unpack_project(f"{format_version}-hosts", tmp_path)
+    recorded = json.loads((project / "deployment.json").read_text())
+    new_addresses = *etcd.endpoints, *find_free_hosts(HOST_COUNT).split(",")
+    texts = dict(zip((*recorded["endpoints"], *recorded["hosts"]), new_addresses, strict=True))
+    texts |= {"/original/project": str(project), "original-machine": read_machine_hash()}
+    pattern = re.compile("|".join(map(re.escape, texts)))
+    for path in (*project.glob("runs/**/scenario.toml"), *project.glob("runs/**/run.json")):
+        path.write_text(pattern.sub(lambda match: texts[match[0]], path.read_text()))
+    client.call("DeleteRange", rpc.DeleteRangeRequest(**ALL_KEYS))
+    for key, value in read_recorded_keys(project).items():
+        client.call("Put", rpc.PutRequest(key=key, value=value))
+    return project
+
+
+@pytest.fixture
+def start_launcher():
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(contextlib.closing(Launcher(*arguments)))
+
+
+def read_recorded_keys(project):
+    return msgspec.msgpack.decode((project / "etcd.msgpack").read_bytes())
+
+
+def read_keys(client):
+    return {item.key: item.value for item in client.call("Range", rpc.RangeRequest(**ALL_KEYS)).kvs}
+
+
+def read_recorded_payloads(project, run_directory):
+    """The chunks' keys sort by entry and offset."""
+    name = json.loads((run_directory / "run.json").read_text())["options"]["run_name"]
+    prefix, payloads = f"/orbital-rebalancer/1/{name}/chunks/".encode(), {}
+    for key, value in sorted(read_recorded_keys(project).items()):
+        if key.startswith(prefix):
+            index = key.removeprefix(prefix).partition(b"/")[0]
+            payloads[index] = payloads.get(index, b"") + value
+    assert len(payloads) > 3
+    return list(payloads.values())
+
+
+def read_format_version(directory):
+    return json.loads((directory / "run.json").read_text())["format_version"]
+
+
+def list_hosts(project, name):
+    return [project / f"runs/{name}/host-{index}" for index in range(HOST_COUNT)]
+
+
+def build_launch_arguments(project, directory):
+    """Return the command that started the host of directory."""
+    identity = json.loads((directory / "run.json").read_text())
+    options = identity["options"]
+    arguments = ["launch", directory.parent / "scenario.toml", "--output", directory]
+    shutil.copy(directory / "scenario.toml", arguments[1])
+    arguments += ["--hosts", ",".join(options["hosts"]), "--index", options["host_index"]]
+    return [*arguments, "--run-name", options["run_name"]]
+
+
+def wait_for_target(launchers, old_payloads):
+    summary, *_ = (launcher.wait() for launcher in launchers)
+    assert summary["reached_target"]
+    assert not summary["missing_tile_counts"]
+    assert read_payloads(launchers[0].directory)[: len(old_payloads)] == old_payloads
+    return summary
+
+
+def test_runs_are_read_without_a_change(project, client, tmp_path):
+    files, keys = read_files(project), read_keys(client)
+    for name, state in ("killed/host-0", "stopped"), ("stopped/host-0", "finished"):
+        directory = project / "runs" / name
+        assert run_json_command("status", directory)["state"] == state
+        run_command("report", directory, "--output", tmp_path / f"{state}.html")
+    report = run_json_command("check", project / "runs/stopped/host-0")
+    assert report["counts"]["verified_tile_count"] == 900
+    report = run_json_command("check", project / "runs/killed/host-0", exit_status=4)
+    assert report["violations"] == []
+    assert (read_files(project), read_keys(client)) == (files, keys)
+
+
+def test_killed_hosts_resume_from_the_log_in_etcd(project, format_version, client, start_launcher):
+    directories = list_hosts(project, "killed")
+    old_payloads = read_recorded_payloads(project, directories[0])
+    launchers = [start_launcher(path, "resume", path) for path in directories]
+    assert wait_for_target(launchers, old_payloads)["fault_count"] == 2
+    other_keys = {key for key in read_recorded_keys(project) if b"/killed" not in key}
+    has_log = any(b"/chunks/" in key for key in read_keys(client).keys() - other_keys)
+    assert has_log == (format_version == 1)  # It recorded no location, so it may be a copy.
+
+
+def test_finished_hosts_are_extended(project, start_launcher):
+    directories = list_hosts(project, "stopped")
+    old_payloads = read_payloads(directories[0])
+    extension = "--set=training.horizon_s=10000"
+    launchers = [start_launcher(path, "resume", path, extension) for path in directories]
+    summary = wait_for_target(launchers, old_payloads)
+    assert (summary["fault_count"], summary["restored_tile_count"]) == (2, 0)
+
+
+def test_killed_run_of_one_host_resumes_from_the_log_in_etcd(project, start_launcher):
+    directory = project / "runs/single"
+    old_payloads = read_recorded_payloads(project, directory)
+    wait_for_target([start_launcher(directory, "resume", directory)], old_payloads)
+
+
+@pytest.mark.parametrize("format_version", [3, 7])
+def test_repeated_launch_continues_with_an_empty_replacement(project, start_launcher):
+    directories = list_hosts(project, "killed")
+    old_payloads = read_recorded_payloads(project, directories[0])
+    commands = [(path, *build_launch_arguments(project, path)) for path in directories]
+    shutil.rmtree(directories[2])
+    launchers = [start_launcher(*command) for command in commands[:2]]
+    wait_until(lambda: read_format_version(directories[0]) == FORMAT_VERSION)
+    launchers.append(start_launcher(*commands[2]))
+    assert wait_for_target(launchers, old_payloads)["restored_tile_count"] > 0
