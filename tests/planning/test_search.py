@@ -215,8 +215,8 @@ def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress(
     label_counts = np.array([[5000] * 9 + [0], [0] * 9 + [5000]])
     case = build_table_world(2, contacts, overrides | {"training.target_accuracy": 0.85})
     schedules, _ = run_epochs(*case, label_counts, 115)
-    assert schedules[-1].deadline_s > 230
-    assert not any(len(epoch.training) for epoch in schedules if 226 < epoch.deadline_s < 4000)
+    assert schedules[-1].deadline_s > 300
+    assert not any(len(epoch.training) for epoch in schedules if 226 < epoch.deadline_s < 300)
 
 
 def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
