@@ -260,3 +260,10 @@ def test_cache_is_reused_until_it_or_the_source_changes(
     assert load_dataset(scenario).fingerprint == expected
     Image.new("RGB", (20, 20)).save(image_directory / "A/0.png")
     assert load_dataset(scenario).fingerprint != expected
+
+
+def test_unused_npz_arrays_are_named(build_scenario, tmp_path, source_images):
+    images, labels = np.concatenate(list(source_images.values())), np.arange(3).repeat(20)
+    np.savez(path := tmp_path / "a.npz", images=images, labels=labels, split=labels, region=labels)
+    notices = load_dataset(build_scenario(source=path)).notices
+    assert any("ignored the arrays split, region" in notice for notice in notices)

@@ -4,7 +4,7 @@ import os
 import posixpath
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache, partial
@@ -211,6 +211,18 @@ def read_npz(
         raise InputError(f"{source}: {error}") from error
 
 
+def list_unused_array_notices(source: Path, used_keys: Collection[str]) -> list[str]:
+    """Name the other arrays of an NPZ file that read_npz has accepted."""
+    with np.load(source, allow_pickle=False) as arrays:
+        unused_keys = [key for key in arrays.files if key not in used_keys]
+    if not unused_keys:
+        return []
+    return [
+        f"{source}: ignored the arrays {summarize_names(unused_keys)}. "
+        f"Only {', '.join(used_keys)} are read."
+    ]
+
+
 def _check_npz_images(source: Path, key: str, shape: tuple[int, ...], item_bytes: int) -> None:
     if key != "images":
         return
@@ -245,7 +257,7 @@ def _list_npz(source: Path) -> ImageListing:
         source, ("images", "labels"), ["class_names"], partial(_check_npz_images, source)
     )
     images, labels = arrays["images"], _convert_labels(arrays["labels"])
-    notices = []
+    notices = list_unused_array_notices(source, ("images", "labels", "class_names"))
     if images.ndim == 3:
         images = images[..., np.newaxis]
     elif find_band_axis(images.shape[1:], default=2) == 0:
