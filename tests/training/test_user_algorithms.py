@@ -245,16 +245,16 @@ def test_loss_of_a_partial_pass_is_the_mean_of_the_used_tiles(register_algorithm
     assert loss == pytest.approx(np.average(losses, weights=fleet.sample_counts.sum(axis=1)))
 
 
-@pytest.mark.parametrize("scale", [1, 1000, 10**6])
-def test_a_small_quantized_statistic_is_accurate_in_every_round(register_algorithm, scale):
-    expected, means = scale * np.float32([30, 10, 8, 2]), []
+def collect_means(register_algorithm, values_by_step, round_count):
+    """Return the means that the server's steps see of a statistic that depends on the step."""
+    means = []
 
     class CountingClient(Client):
         def get_statistic_shapes(self):
-            return {"counts": expected.shape}
+            return {"counts": values_by_step[0].shape}
 
         def train(self, task):
-            task.statistics["counts"] = expected
+            task.statistics["counts"] = values_by_step[len(means)]
             return super().train(task)
 
     class RecordingServer(Server):
@@ -264,9 +264,40 @@ def test_a_small_quantized_statistic_is_accurate_in_every_round(register_algorit
 
     register_algorithm(CountingClient, RecordingServer)
     fleet = Fleet()
-    for _ in range(3):
-        fleet.run_round(build_recipe(NAME, TrainingSettings()))
-    np.testing.assert_allclose(means, 3 * [expected], atol=0.05 * expected.max())
+    for _ in range(round_count):
+        if len(means) < len(values_by_step):
+            fleet.run_round(build_recipe(NAME, TrainingSettings()))
+    return means
+
+
+@pytest.mark.parametrize("scale", [1, 1000, 10**6])
+def test_a_small_quantized_statistic_is_accurate_in_every_round(register_algorithm, scale):
+    expected = 3 * [scale * np.float32([30, 10, 8, 2])]
+    means = collect_means(register_algorithm, expected, 3)
+    np.testing.assert_allclose(means, expected, atol=0.05 * expected[0].max())
+
+
+@pytest.mark.parametrize("size", [4, 1000])
+@pytest.mark.parametrize(
+    ("scales", "max_skipped_count"),
+    [
+        ([0.03, 0.03, 0.03], 0),
+        ([1, 1, 1], 1),
+        ([1e5, 1e5, 1e5], 2),
+        ([1e20, 1e20], 5),
+        ([1e-6, 1e-6, 1e-6], 1),
+        ([1e-12, 1e-12], 2),
+        ([0, 0, 1e3, 1e3], 1),
+        ([1, 1, 1, 1e4, 1e4], 2),
+    ],
+)
+def test_every_step_sees_an_accurate_quantized_statistic(
+    register_algorithm, size, scales, max_skipped_count
+):
+    expected = [np.float32(scale) * np.linspace(2, 30, size, dtype=np.float32) for scale in scales]
+    means = collect_means(register_algorithm, expected, len(scales) + max_skipped_count)
+    for mean, values in zip(means, expected, strict=True):
+        np.testing.assert_allclose(mean, values, atol=0.05 * values.max())
 
 
 @pytest.mark.parametrize("value", [False, True])

@@ -28,6 +28,8 @@ class Recipe(
     """Whether the excess of a Kronecker factor is sketched. If not, the factor is scaled down."""
     has_exact_overflow: bool = False
     """Whether the sketch of a small statistic, unless a factor, has a bucket for each element."""
+    scales_statistics: bool = False
+    """Whether the statistics, unless factors, are quantized by a StatisticCodec."""
     has_recovery: bool = False
     """Whether the server recovers from divergence. If not, divergence is an error."""
     has_tally: bool = False

@@ -79,7 +79,7 @@ def build_recipe(
     elif whitening is not None:
         values |= dict.fromkeys(WHITENING_SETTINGS, 0.0)
     values["has_tally"] = any(map(values.get, TALLY_FIELDS))
-    values["has_exact_overflow"] = algorithm not in ALGORITHMS and (
+    values["has_exact_overflow"] = values["scales_statistics"] = algorithm not in ALGORITHMS and (
         load_algorithm(algorithm).client.get_statistic_shapes
         is not ClientAlgorithm.get_statistic_shapes
     )

@@ -50,6 +50,7 @@ from orbital_rebalancer.training.server_state import (
 )
 from orbital_rebalancer.training.server_step import BUFFER_UNIT, take_server_step
 from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
+from orbital_rebalancer.training.statistic_codec import StatisticCodec
 from orbital_rebalancer.training.tally import (
     append_tally,
     compute_tally,
@@ -59,6 +60,7 @@ from orbital_rebalancer.training.tally import (
 from orbital_rebalancer.training.update_codec import (
     MAX_MAGNITUDE,
     SEED_COUNT,
+    StochasticCodec,
     Update,
     UpdateCodec,
     UpdateGrid,
@@ -126,14 +128,17 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
         model_codec = GridCodec(
             sent_layout, math.ceil(bits) if bits >= MIN_GRID_BITS else UNFACTORED_BITS
         )
+    shapes, factor_shapes = client.get_statistic_shapes(), get_factor_shapes(layout, client.recipe)
     update_codec = build_update_codec(
         layout,
-        client.get_statistic_shapes(),
+        shapes,
         recipe.update_bits,
-        get_factor_shapes(layout, client.recipe),
+        factor_shapes,
         recipe.sketches_factors,
         recipe.has_exact_overflow,
     )
+    if recipe.scales_statistics and isinstance(update_codec, StochasticCodec):
+        update_codec = StatisticCodec(update_codec, shapes, factor_shapes)
     broadcast_codec = BroadcastCodec(
         model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names
     )
@@ -317,13 +322,17 @@ def apply_update(
     checksum = np.array([compute_checksum(update_sum)], np.uint64)
     update_sum, tally = split_tally(layout, recipe, update_sum)
     components = get_components(layout, recipe)
-    mean, peaks = components.update_codec.decode(update_sum)
+    codec, step_key = components.update_codec, f"{recipe.algorithm}/step_count"
+    mean, peaks = codec.decode(update_sum)
+    ranges = _get_ranges(codec, state, recipe)
+    skips_step = isinstance(codec, StatisticCodec) and codec.has_unfit_range(
+        update_sum, ranges, peaks, int(get_scalar(state, step_key))
+    )
     with np.errstate(all="ignore"):
-        next_state = take_server_step(components.server, state, mean, tally)
-    step_count = int(get_scalar(next_state, f"{recipe.algorithm}/step_count"))
-    if step_count or (recipe.sketches_factors and mean.statistics):
-        ranges = _get_ranges(components.update_codec, state, recipe)
-        next_state[f"{recipe.algorithm}/ranges"] = components.update_codec.predict_ranges(
+        next_state = take_server_step(components.server, state, mean, tally, skips_step)
+    step_count = int(get_scalar(next_state, step_key))
+    if step_count or skips_step or (recipe.sketches_factors and mean.statistics):
+        next_state[f"{recipe.algorithm}/ranges"] = codec.predict_ranges(
             ranges, peaks, recipe.range_headroom, step_count
         )
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():

@@ -30,9 +30,13 @@ BUFFER_UNIT = 2**10
 
 
 def take_server_step(
-    server: ServerOptimizer, state: ServerState, mean: Update, tally: Tally | None
+    server: ServerOptimizer,
+    state: ServerState,
+    mean: Update,
+    tally: Tally | None,
+    skips_optimizer: bool,
 ) -> ServerState:
-    """Return the next state, without the tensors of the codec and of recovery."""
+    """Return the next state. The caller sets the tensors of the codec and of recovery."""
     layout, recipe = server.layout, server.recipe
     whitening = select_prefix(state, "whitening") if recipe.whitening_power else {}
     if tally is not None and len(tally.input_moments):
@@ -45,6 +49,8 @@ def take_server_step(
             layout, state["parameters"], recipe.initial_scale, whitening.get("matrix")
         )
         stepped: ServerState = {"parameters": parameters}
+    elif skips_optimizer:
+        stepped = state
     else:
         stepped = _apply_optimizer(server, state | shared, mean, tally)
     return stepped | shared | build_scalars(round_count=get_scalar(state, "round_count") + 1)

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray
 from orbital_rebalancer.records.recipe import EXACT_BITS
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -25,6 +25,7 @@ from orbital_rebalancer.training.packing import (
 )
 from orbital_rebalancer.training.sketches import (
     ELEMENTS_PER_BUCKET,
+    MAX_BUCKET_VALUE,
     MAX_PEAK,
     MIN_PEAK,
     PEAK_WORD_COUNT,
@@ -266,6 +267,17 @@ class StochasticCodec:
         predicted = np.where(is_measured, np.maximum(predicted, min_ranges), ranges)
         # A multiple of MIN_PEAK is exact in fixed point, so decode recovers the range exactly.
         return np.asarray(np.ceil(predicted.clip(0, MAX_PEAK) / MIN_PEAK) * MIN_PEAK, np.float32)
+
+    def measure_overflow_noise(self, total: PackedUpdate) -> FloatArray:
+        """Return the error that each tensor's sketch adds to an element, over its range."""
+        sketches = self._split_exact(total.exact)[-len(self.initial_ranges) :]
+        noise = np.zeros(len(sketches))
+        for index, (sketch, size) in enumerate(zip(sketches, np.diff(self._offsets), strict=True)):
+            levels = sketch.astype(np.float64)
+            has_collisions = 0 < len(sketch) < size
+            if has_collisions or (np.abs(levels) >= MAX_BUCKET_VALUE / 2).any():
+                noise[index] = np.sqrt(np.mean(levels**2)) / (total.term_count * self._max_level)
+        return noise
 
     def _split_exact(self, exact: IntArray) -> list[IntArray]:
         return np.split(exact, self._exact_boundaries)
