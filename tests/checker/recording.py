@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.check import check_history
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Fact, Inventories
 from orbital_rebalancer.records.history import (
     BundleReceived,
     EpochStarted,
@@ -44,7 +45,9 @@ class Recording:
     def from_directory(path):
         directory = RunDirectory(path)
         with run_files.open_log(directory) as (entries, terms):
-            _, entry_terms, payloads = zip(*entries, strict=True)
+            # check_history reads the stores themselves, which a test may edit.
+            kept = (row for row in entries if type(decode_log_record(row[2])) is not Inventories)
+            _, entry_terms, payloads = zip(*kept, strict=True)
         return Recording(
             run_files.read_scenario(directory),
             list(map(decode_log_record, payloads)),
@@ -85,7 +88,7 @@ class Recording:
         """Encode the records with a valid hash chain, so that an edit breaks only what it edits."""
         entries = []
         for index, (record, term) in enumerate(zip(self.records, self.entry_terms, strict=False)):
-            if entries:
+            if entries and not isinstance(record, Fact):
                 *_, parent = entries[min(self.entry_indices[record.previous_hash], index - 1)]
                 record = replace(record, previous_hash=hashlib.sha256(parent).digest())
             entries.append((index, term, encode(record)))
