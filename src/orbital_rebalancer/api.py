@@ -19,6 +19,7 @@ from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
+from orbital_rebalancer.jobs.code_server import get_input_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.logged_progress import update_progress
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
@@ -50,6 +51,7 @@ __all__ = [
     "apply_overrides",
     "check",
     "compare",
+    "get_input_path",
     "load_scenario",
     "open_run",
     "plan",

@@ -18,6 +18,7 @@ from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import (
     build_policy,
     get_initial_counts,
+    read_table_counts,
 )
 from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.planning.routing.router import Router
@@ -33,7 +34,8 @@ MESH = connect_pairs([(node, (node + step) % 20) for node in range(20) for step 
 
 def build_named_policy(name, counts=SHARDS):
     scenario = build_scenario({"planner.policy": name})
-    return build_policy(scenario, SATELLITE_NAMES, CLASS_NAMES, counts)
+    table_counts = read_table_counts(scenario, SATELLITE_NAMES, CLASS_NAMES, counts)
+    return build_policy(scenario, counts, table_counts)
 
 
 def run_policy(name, initial_counts=SHARDS, overrides=None):

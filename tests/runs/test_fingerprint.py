@@ -43,7 +43,7 @@ def test_fingerprint_follows_images_behind_a_symbolic_link(tmp_path):
 def test_fingerprint_follows_every_setting_and_default():
     assert get_fingerprint({"seed": 0}) == get_fingerprint({}) != get_fingerprint({"seed": 1})
     settings = Fingerprinter().describe_job(load_scenario()).settings
-    assert get_keys().keys() - settings.keys() == {"import_directories"}
+    assert get_keys().keys() - settings.keys() == {"import_directories", "input_files"}
 
 
 @pytest.mark.parametrize("name", ["planning/planner.py", "scenario/builtin.toml"])

@@ -25,7 +25,6 @@ INTERVAL_COUNT = 2 * DISK_TIMEOUT_FACTOR
 def test_heartbeats_outlast_a_blocking_operation(monkeypatch, state, is_ticking, expected_count):
     host, ticks = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0}), [0, 0]
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = ticks, TIMEOUT_S
-    host.counters.log_reply_count = [0]
     host.read_coordinators.return_value = {}
     host.topology.get_satellites.return_value = range(1)
     host.topology.satellite_count = 1
@@ -63,7 +62,6 @@ def test_launcher_writes_to_its_disk_before_it_finds_a_peer_in_a_disk_wait_silen
     launcher = mock.Mock(_heartbeats=monitor, _stalled_s=0.0, **{"_stop.done.return_value": False})
     launcher._leader.cpu_wait_s, launcher._watchdog.is_busy = 0.0, True
     launcher._host.counters.launcher_ticks, launcher._host.directory.lock = [0, 0], path
-    launcher._host.counters.approval_poll_count = [0]
     monitor.record_heartbeat(Heartbeat(1, 0, {}))
     monitor.record_heartbeat(Heartbeat(1, 0, {}, is_in_disk_wait=is_in_disk_wait))
     observations = []

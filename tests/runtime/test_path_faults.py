@@ -60,7 +60,6 @@ def test_heartbeats_fill_a_segment_and_need_each_satellite_port(
     host.topology.routes = [SimpleNamespace(address=port) for port in range(10)]
     host.topology.satellite_count, host.topology.get_slots.return_value = 6, [1, 3]
     host.counters.leader_endpoint = [7]  # Endpoint 9 is a standby.
-    host.counters.log_reply_count = [0]
     clock = mock.Mock(measure_tick_s=iter([0.0] * 3).__next__)
     connection = mock.Mock(is_connecting=False, is_closed=False)
     connection.get_segment_bytes.side_effect = [0, 1448, 65483]  # handshake, Ethernet, loopback

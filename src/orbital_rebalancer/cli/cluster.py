@@ -50,10 +50,7 @@ def launch_cluster(
 
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.records.run_directory import RunDirectory
-    from orbital_rebalancer.runs.launch_inputs import (
-        load_launch_inputs,
-        query_joined_format_version,
-    )
+    from orbital_rebalancer.runs.launch_inputs import open_inputs
     from orbital_rebalancer.runs.resources import require_host_resources
     from orbital_rebalancer.runs.run import HostOptions, launch_host
     from orbital_rebalancer.transport.credentials import read_secret
@@ -61,21 +58,11 @@ def launch_cluster(
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
     directory, secret = RunDirectory(output.absolute()), read_secret(secret_file)
-    format_version = query_joined_format_version(scenario, directory, options, secret)
-    with (
-        isolate_user_code(),
-        load_launch_inputs(scenario, directory, format_version) as inputs,
-    ):
-        if not directory.root.exists():
+    is_new = not directory.root.exists()
+    with isolate_user_code(), open_inputs(scenario, directory, options, secret) as inputs:
+        if is_new:
             require_host_resources(inputs, directory.root, len(host_names))
         print_settings(inputs)
         with display_progress(scenario.training.target_accuracy) as on_progress:
-            summary = launch_host(
-                inputs,
-                directory.root,
-                options,
-                secret,
-                on_progress,
-                joined_format_version=format_version,
-            )
+            summary = launch_host(inputs, directory.root, options, secret, on_progress)
     finish_run(output, summary, check, as_json)

@@ -35,7 +35,7 @@ from orbital_rebalancer.constellation.links import (
     compute_max_row_s,
 )
 from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.constellation.orbits import Orbits, build_walker_orbits
+from orbital_rebalancer.constellation.orbits import Orbits, WalkerOrbits, build_walker_orbits
 from orbital_rebalancer.constellation.rings import CrossPlaneRule, InPlaneRule, find_plane_neighbors
 from orbital_rebalancer.constellation.visibility import GroundRule, InterSatelliteRule, LinkRule
 from orbital_rebalancer.records.recipe import FLOAT_BITS
@@ -68,6 +68,19 @@ def get_start_time(scenario: Scenario) -> datetime:
     return DEFAULT_START_TIME
 
 
+def build_pattern_orbits(scenario: Scenario, start_day: float) -> WalkerOrbits:
+    """Return the scenario's Walker pattern."""
+    settings = scenario.constellation
+    return build_walker_orbits(
+        plane_count=settings.planes,
+        satellites_per_plane=settings.satellites_per_plane,
+        altitude_km=settings.altitude_km,
+        inclination_deg=settings.inclination_deg,
+        phasing=settings.phasing,
+        start_day=start_day,
+    )
+
+
 def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
     """Read the scenario's orbits and contact table. A table decides which satellites exist."""
     settings = scenario.constellation
@@ -78,14 +91,7 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
         start_time = start_time or find_newest_epoch(element_sets)
         orbits = build_sgp4_orbits(Path(settings.elements), element_sets, start_time, notices)
     else:
-        orbits = build_walker_orbits(
-            plane_count=settings.planes,
-            satellites_per_plane=settings.satellites_per_plane,
-            altitude_km=settings.altitude_km,
-            inclination_deg=settings.inclination_deg,
-            phasing=settings.phasing,
-            start_day=convert_to_days(start_time or DEFAULT_START_TIME),
-        )
+        orbits = build_pattern_orbits(scenario, convert_to_days(start_time or DEFAULT_START_TIME))
     if settings.contacts is None:
         if scenario.ground.nodes:
             raise InputError("ground.nodes is set, but constellation.contacts is not.")

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import ArrayLike
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.eclipses import compute_sunlight
@@ -32,6 +32,20 @@ MAX_SATELLITE_SECONDS = 2e10
 MAX_POWER_W = 1e6
 
 
+@dataclass(frozen=True, eq=False)
+class ConstellationTables:
+    """What the constellation's input files say. A run stores it, and builds its world from it."""
+
+    topology: Topology
+    """Without the satellites that SGP4 could not propagate when the files were read."""
+    sunlight: RecordArray | None
+    """The SUNLIGHT rows of constellation.sunlight."""
+    parameters: dict[str, FloatArray]
+    """The result of load_parameters."""
+    max_period_s: float
+    """Including the omitted satellites."""
+
+
 @dataclass(frozen=True, kw_only=True, eq=False)
 class World:
     """Everything about the constellation that does not depend on what the satellites do."""
@@ -49,6 +63,7 @@ class World:
     station_coordinates_deg: FloatArray
     """[station, (latitude, longitude)]. NaN where a contact table names an unlocated station."""
     orbits: Orbits | None
+    tables: ConstellationTables
     notices: tuple[str, ...]
     """What was skipped or assumed, for the user."""
 
@@ -66,25 +81,57 @@ def build_world(scenario: Scenario) -> World:
     settings = scenario.constellation
     notices: list[str] = []
     topology = load_topology(scenario, notices)
-    end_s = scenario.training.horizon_s + 2 * float(_get_periods(scenario, topology).max())
+    max_period_s, sunlight = float(_get_periods(scenario, topology).max()), None
     if topology.orbits is not None:
+        end_s = _get_end_s(scenario, max_period_s)
         topology, sunlight = _propagate_orbits(scenario, topology, end_s, notices)
     elif settings.sunlight is None:
-        sunlight = np.array([(i, 0, end_s) for i in range(len(topology.satellite_names))], SUNLIGHT)
         notices.append(
             f"{settings.contacts}: the satellites have no orbits and constellation.sunlight is "
             "not set, so they are always sunlit."
         )
-    names = topology.satellite_names
-    table_end_s = math.inf
-    if settings.sunlight is not None:
-        sunlight = read_sunlight(settings.sunlight, names, notices)
-        table_end_s = float(sunlight["end_s"].max())
-        end_s = min(end_s, table_end_s)
-        sunlight = sunlight[sunlight["start_s"] < end_s]
-        sunlight["end_s"] = np.minimum(sunlight["end_s"], end_s)
+    names, path = topology.satellite_names, settings.sunlight
+    table = None if path is None else read_sunlight(path, names, notices)
+    tables = ConstellationTables(topology, table, load_parameters(scenario, names), max_period_s)
+    return _assemble_world(scenario, tables, sunlight, notices)
 
-    parameters = load_parameters(scenario, names)
+
+def rebuild_world(scenario: Scenario, tables: ConstellationTables) -> World:
+    """Return the world of a started run, whose horizon may have changed. No file is read."""
+    orbits, sunlight = tables.topology.orbits, None
+    if orbits is not None:
+        sunlight, is_valid = _compute_sunlight(orbits, _get_end_s(scenario, tables.max_period_s))
+        if names := [orbits.names[index] for index in np.flatnonzero(~is_valid)]:
+            subject = (
+                f"a run keeps its satellites, so choose an earlier training.horizon_s than "
+                f"{scenario.training.horizon_s:g}. SGP4 cannot propagate these to that time plus "
+                "two periods"
+            )
+            raise InputError(*format_notice(f"{scenario.constellation.elements}: {subject}", names))
+    return _assemble_world(scenario, tables, sunlight, [])
+
+
+def _get_end_s(scenario: Scenario, max_period_s: float) -> float:
+    return scenario.training.horizon_s + 2 * max_period_s
+
+
+def _assemble_world(
+    scenario: Scenario,
+    tables: ConstellationTables,
+    sunlight: RecordArray | None,
+    notices: list[str],
+) -> World:
+    """sunlight has the SUNLIGHT rows that follow from the orbits, if there are any."""
+    topology, names = tables.topology, tables.topology.satellite_names
+    end_s, table_end_s = _get_end_s(scenario, tables.max_period_s), math.inf
+    if tables.sunlight is not None:
+        table_end_s = float(tables.sunlight["end_s"].max())
+        end_s = min(end_s, table_end_s)
+        sunlight = tables.sunlight[tables.sunlight["start_s"] < end_s]
+        sunlight["end_s"] = np.minimum(sunlight["end_s"], end_s)
+    elif sunlight is None:
+        sunlight = np.array([(index, 0, end_s) for index in range(len(names))], SUNLIGHT)
+    parameters = dict(tables.parameters)
     tiles_per_s, storage_bytes = parameters.pop("tiles_per_s"), parameters.pop("storage_bytes")
     energy = _build_energy_model(parameters, _get_periods(scenario, topology), sunlight, end_s)
     with ThreadPoolExecutor(1) as executor:  # Both steps take about 1 s for 10,000 satellites.
@@ -104,6 +151,7 @@ def build_world(scenario: Scenario) -> World:
         plane_indices=topology.orbits.plane_indices if topology.orbits else np.arange(len(names)),
         station_coordinates_deg=get_station_coordinates(scenario, topology),
         orbits=topology.orbits,
+        tables=tables,
         notices=tuple(notices),
     )
 
@@ -119,18 +167,22 @@ def _get_periods(scenario: Scenario, topology: Topology) -> FloatArray:
     return topology.orbits.period_s
 
 
+def _compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArray]:
+    if len(orbits.names) * end_s > MAX_SATELLITE_SECONDS:
+        raise InputError(
+            f"{len(orbits.names)} satellites x {end_s:g} s (training.horizon_s plus two periods) "
+            f"is above the limit of {MAX_SATELLITE_SECONDS:g}."
+        )
+    return compute_sunlight(orbits, end_s)
+
+
 def _propagate_orbits(
     scenario: Scenario, topology: Topology, end_s: float, notices: list[str]
 ) -> tuple[Topology, RecordArray]:
     """Return the topology without the satellites that do not propagate, and its SUNLIGHT rows."""
     orbits = topology.orbits
     assert orbits is not None
-    if len(orbits.names) * end_s > MAX_SATELLITE_SECONDS:
-        raise InputError(
-            f"{len(orbits.names)} satellites x {end_s:g} s (training.horizon_s plus two periods) "
-            f"is above the limit of {MAX_SATELLITE_SECONDS:g}."
-        )
-    sunlight, is_valid = compute_sunlight(orbits, end_s)
+    sunlight, is_valid = _compute_sunlight(orbits, end_s)
     if is_valid.all():
         return topology, sunlight
     subject = (

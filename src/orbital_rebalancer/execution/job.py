@@ -52,6 +52,8 @@ class Job:
     """Verifies a satellite's store in a directory. It is set if the ground has no archive."""
     stale_releases: Ranges = field(default_factory=list)
     """The tiles with a second copy that this host's satellites have lost during a stop."""
+    library_versions: dict[str, str] = field(default_factory=dict)
+    """On one of several hosts, of the packages that are loaded or that the user's code imports."""
     _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)
 
     @cached_property

@@ -16,13 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.datasets.cache import get_cache_directory
-from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file, hash_value
-from orbital_rebalancer.runs.user_code import (
+from orbital_rebalancer.jobs.libraries import PACKAGE_DIRECTORY, is_installed
+from orbital_rebalancer.jobs.user_code import (
     find_user_code,
-    is_installed,
     list_installed_package_prefixes,
 )
+from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
+from orbital_rebalancer.runs.fingerprint import hash_file, hash_value
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, make_path_absolute
 
@@ -62,7 +62,8 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
     if not (module_paths := find_user_code(scenario).module_paths):
         yield hashes
         return
-    covered = (*get_input_paths(scenario).values(), *module_paths.values(), PACKAGE_DIRECTORY)
+    input_paths = (*get_input_paths(scenario).values(), *scenario.input_files)
+    covered = (*input_paths, *module_paths.values(), PACKAGE_DIRECTORY)
     own_directories = [
         normalize_path(directory)
         for directory in (run_directory, get_cache_directory())

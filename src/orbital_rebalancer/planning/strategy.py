@@ -81,8 +81,10 @@ class Strategy:
         self.budget = EnergyBudget(world, scenario.training)
         self.leaders = LeaderPlanner(scenario, world, self.budget)
         satellite_names = world.node_names[: world.satellite_count]
-        self._policy = build_policy(scenario, satellite_names, class_names, label_counts)
-        self._table_counts = read_table_counts(scenario, satellite_names, class_names, label_counts)
+        self._table_counts = read_table_counts(
+            scenario, satellite_names, class_names, label_counts, profile.table_counts
+        )
+        self._policy = build_policy(scenario, label_counts, self._table_counts)
         self.initial_counts = get_initial_counts(scenario, label_counts)
         balanced_counts = compute_balanced_counts(label_counts)
         self._baselines = {"full": balanced_counts, "floor:100": np.full_like(label_counts, 100)}

@@ -56,6 +56,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     has_fitted_images: bool = True
     unreachable_reason: str | None = None
     """Why no policy reaches the target, if that is known."""
+    table_counts: list[list[int]] | None = None
+    """The counts that the policy table:FILE leads to. If None, the planner reads that file."""
 
 
 def read_profile(directory: RunDirectory) -> JobProfile:

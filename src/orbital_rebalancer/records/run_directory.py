@@ -38,6 +38,11 @@ class RunDirectory:
         return self.root / "scenario.toml"
 
     @property
+    def inputs(self) -> Path:
+        """The snapshot of the job (jobs/manifest.py)."""
+        return self.root / "inputs"
+
+    @property
     def summary(self) -> Path:
         return self.root / "summary.json"
 

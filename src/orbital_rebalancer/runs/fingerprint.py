@@ -17,20 +17,20 @@ from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.sources import list_directory
-from orbital_rebalancer.runs.table_comments import remove_comments
-from orbital_rebalancer.runs.user_code import (
+from orbital_rebalancer.jobs.libraries import PACKAGE_DIRECTORY
+from orbital_rebalancer.jobs.originals import describe_declared_path
+from orbital_rebalancer.jobs.user_code import (
     find_loaded_modules,
     find_user_code,
-    list_import_names,
     list_root_modules,
     parse_module,
 )
+from orbital_rebalancer.runs.table_comments import remove_comments
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
 from orbital_rebalancer.training.weight_signatures import WeightSignatures, summarize_signatures
 
-PACKAGE_DIRECTORY = Path(__file__).parents[1]
 NUMERIC_LIBRARIES = ("numpy", "ortools", "scipy", "sgp4")
 """The dependencies whose versions can change a result."""
 
@@ -73,7 +73,7 @@ def hash_product_code() -> str:
 def describe_settings(scenario: Scenario) -> dict[str, Any]:
     """Return the value of every key as JSON stores it, without the paths."""
     values = get_values(scenario) | dict.fromkeys(get_input_paths(scenario), "FILE")
-    del values["import_directories"]
+    del values["import_directories"], values["input_files"]
     return msgspec.json.decode(msgspec.json.encode(values), type=dict[str, Any])
 
 
@@ -103,6 +103,11 @@ class Fingerprinter:
             if (key, path) not in self._input_hashes:
                 self._input_hashes[key, path] = _hash_input(key, Path(path))
             input_hashes[key] = self._input_hashes[key, path]
+        for index, path in enumerate(scenario.input_files):
+            if ("input_files", path) not in self._input_hashes:
+                file_names = describe_declared_path(path).file_names
+                self._input_hashes["input_files", path] = hash_value(file_names)
+            input_hashes[f"input_files.{index}"] = self._input_hashes["input_files", path]
         roots = (*list_root_modules(scenario), *scenario.import_directories)
         if roots not in self._code_descriptions:
             self._code_descriptions[roots] = describe_user_code(scenario)
@@ -125,19 +130,6 @@ def add_loaded_modules(description: JobDescription) -> JobDescription:
     return msgspec.structs.replace(description, loaded_module_hashes=hashes)
 
 
-def list_sibling_hashes(description: JobDescription) -> list[list[str]]:
-    """Return, per package with several loaded_module_hashes, these in the order of file names.
-
-    This reveals swapped contents without hashing a name, which may derive from a host's paths.
-    """
-    packages: dict[str, dict[str, None]] = {}
-    for name, path in find_loaded_modules(description.module_hashes).items():
-        code_hash = description.loaded_module_hashes.get(name)
-        if code_hash and name in list_import_names(path):
-            packages.setdefault(name.rpartition(".")[0], {})[code_hash] = None
-    return sorted(list(hashes) for hashes in packages.values() if len(hashes) > 1)
-
-
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
     code = find_user_code(scenario)
     module_hashes = {name: hash_module(path) for name, path in code.module_paths.items()}
@@ -149,28 +141,13 @@ def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, st
     }
 
 
-def describe_required_libraries(scenario: Scenario) -> list[str]:
-    """Return "NAME VERSION" for each library that the user's code imports unconditionally.
-
-    Only these are installed on every host. A version omits its local label, such as +cpu.
-    """
-    names = find_user_code(scenario, includes_nested_imports=False).library_names
-    distributions = importlib.metadata.packages_distributions() if names else {}
-    return sorted(
-        {
-            f"{name} {importlib.metadata.version(distribution).partition('+')[0]}"
-            for name in names
-            for distribution in distributions.get(name, ())
-        }
-    )
-
-
-def hash_module(path: Path) -> str:
+def hash_module(source: Path | bytes) -> str:
     """Hash the code without its comments and layout, unless it is nested too deeply for that."""
+    content = source.read_bytes() if isinstance(source, Path) else source
     with suppress(RecursionError):
-        if tree := parse_module(path):
+        if tree := parse_module(content):
             return hash_value(ast.unparse(tree))
-    return hash_file(path)
+    return hashlib.sha256(content).hexdigest()[:32]
 
 
 def hash_dataset(dataset: Dataset) -> str:

@@ -6,7 +6,6 @@ and `run` does not.
 
 import gc
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -16,12 +15,13 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_record
+from orbital_rebalancer.jobs.encoding import hash_constellation
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.policies.registry import read_table_counts
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.runs.fingerprint import describe_settings, hash_file, hash_product_code
+from orbital_rebalancer.runs.fingerprint import describe_settings, hash_product_code
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.validation import get_input_paths
 
 
 class ForecastSummary(msgspec.Struct, frozen=True):
@@ -72,11 +72,14 @@ def load_forecast(
     planner = scenario.planner
     if any(map(is_import_path, (planner.policy, planner.predictor, scenario.training.algorithm))):
         return compute_summary()  # The user's code may read anything.
-    table_hashes = {
-        key: hash_file(Path(path))
-        for key, path in get_input_paths(scenario).items()
-        if key.startswith(("constellation.", "planner.policy"))
-    }
+    satellite_names = world.node_names[: world.satellite_count]
+    table_counts = read_table_counts(
+        scenario, satellite_names, class_names, label_counts, profile.table_counts
+    )
+    table_hashes = (
+        hash_constellation(world),
+        None if table_counts is None else table_counts.tolist(),
+    )
     settings = describe_settings(scenario) | {"planner.pilot": None}  # profile has its result
     inputs = settings, table_hashes, label_counts.tolist(), list(map(ascii, class_names)), profile
     key = xxh3_128_hexdigest(

@@ -5,7 +5,7 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.upgrade import require_known_version
-from orbital_rebalancer.runs.fingerprint import JobDescription, hash_value
+from orbital_rebalancer.runs.fingerprint import JobDescription
 from orbital_rebalancer.runs.outputs import IDENTITY_FILE, read_json, write_json
 
 STOPPING_KEYS = ("training.horizon_s", "training.stop_on_plateau", "training.energy_budget_wh")
@@ -45,16 +45,6 @@ def is_resumable_key(key: str) -> bool:
     if key == "data.class_depth":  # the hash of the data set covers its effect
         return True
     return key in STOPPING_KEYS or (key.startswith("cluster.") and key.endswith("_timeout_s"))
-
-
-def compute_job_id(description: JobDescription) -> str:
-    """Hash what cannot change during a run."""
-    settings = {
-        key: value
-        for key, value in description.settings.items()
-        if key not in STOPPING_KEYS and not key.startswith("cluster.")
-    }
-    return hash_value([settings, description.input_hashes, description.module_hashes])
 
 
 def read_identity(directory: RunDirectory) -> RunIdentity:

@@ -1,8 +1,10 @@
 """Everything that a scenario refers to, loaded and checked before any process starts."""
 
-from dataclasses import dataclass
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from pathlib import Path
+from typing import Self
 
 import numpy as np
 
@@ -10,9 +12,14 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
-from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.constellation.world import World, build_world, rebuild_world
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.jobs.code_recorder import CodeRecorder
+from orbital_rebalancer.jobs.encoding import JobTables
+from orbital_rebalancer.jobs.originals import OriginalFiles, describe_originals
+from orbital_rebalancer.jobs.user_code import list_root_modules
+from orbital_rebalancer.planning.policies.registry import read_table_counts
 from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
 from orbital_rebalancer.prediction.scope import (
     explain_unreachable_target,
@@ -22,8 +29,12 @@ from orbital_rebalancer.prediction.scope import (
 from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
 from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, list_unknown_fault_columns, read_faults
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.keys import get_values
+from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
+from orbital_rebalancer.training.global_random import import_seeded_object
 from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
     build_with_split_check,
@@ -50,6 +61,8 @@ class Inputs:
     faults: list[Fault]
     has_legacy_layout: bool = False
     """Whether the model's flat vector is that of a run that began before format version 4."""
+    originals: OriginalFiles = field(default_factory=OriginalFiles)
+    recorder: CodeRecorder = field(default_factory=CodeRecorder)
 
     @property
     def class_names(self) -> tuple[str, ...]:
@@ -62,26 +75,52 @@ class Inputs:
     @cached_property
     def trainer(self) -> Trainer:
         """Raises InputError if the model fails validate_training."""
+        with self.record_modules():
+            trainer = self._build_trainer()
+            _import_plugins(self.scenario)
+        return trainer
+
+    def _build_trainer(self) -> Trainer:
         scenario, dataset = self.scenario, self.dataset
         build_trainer = partial(build_validated_trainer, scenario, dataset, self.has_legacy_layout)
         return build_with_split_check(scenario, dataset, build_trainer)
 
+    def record_modules(self) -> AbstractContextManager[None]:
+        """The snapshot will have each module of the user's that is executed inside the block."""
+        return self.recorder.record_modules() if list_root_modules(self.scenario) else nullcontext()
+
     @cached_property
     def pilot(self) -> Pilot | None:
         """Trained on first use, unless the job needs none or it is cached."""
-        return load_pilot(self) if needs_pilot(self) else None
+        with self.record_modules():
+            return load_pilot(self) if needs_pilot(self) else None
+
+    @cached_property
+    def tables(self) -> JobTables:
+        scenario, calibration = self.scenario, None
+        if path := scenario.planner.calibration:
+            calibration = read_calibration(Path(path), scenario, len(self.class_names))
+        names = self.satellite_names, self.class_names
+        table_counts = read_table_counts(scenario, *names, self.label_counts)
+        return JobTables(self.label_counts, self.faults, table_counts, calibration)
 
     @cached_property
     def profile(self) -> JobProfile:
-        calibration = self.pilot.calibration if self.pilot else None
-        if path := self.scenario.planner.calibration:
-            calibration = read_calibration(Path(path), self.scenario, len(self.class_names))
+        calibration = self.pilot.calibration if self.pilot else self.tables.calibration
+        table_counts = self.tables.table_counts
         return JobProfile(
             self.trainer.model.layout,
             calibration,
             has_fitted_images(self.scenario, self.dataset),
             explain_unreachable_target(self.scenario, self.dataset, self.label_counts, calibration),
+            None if table_counts is None else table_counts.tolist(),
         )
+
+    def with_limits(self, scenario: Scenario) -> Self:
+        """Return these inputs for a scenario that has other stopping limits. No file is read."""
+        inputs = replace(self, scenario=scenario, world=rebuild_world(scenario, self.world.tables))
+        vars(inputs).update(trainer=self.trainer, tables=self.tables)
+        return inputs
 
     @property
     def notices(self) -> tuple[str, ...]:
@@ -110,6 +149,14 @@ class Inputs:
         )
 
 
+def _import_plugins(scenario: Scenario) -> None:
+    """A fixed order gives a module that several of them import the same draws in every start."""
+    values = get_values(scenario)
+    for key in IMPORT_KEYS:
+        if is_import_path(values[key]):
+            import_seeded_object(values[key], key)
+
+
 def require_plannable_size(satellite_count: int, class_count: int) -> None:
     """Raise InputError if planning would take many minutes."""
     max_class_count = max(MAX_PLANNED_CELL_COUNT // satellite_count, MAX_PLANNED_CLASS_COUNT)
@@ -124,6 +171,7 @@ def require_plannable_size(satellite_count: int, class_count: int) -> None:
 def load_inputs(scenario: Scenario) -> Inputs:
     """Read every input file of scenario. Raise InputError for the first bad one."""
     validate_files(scenario)
+    originals = describe_originals(scenario)
     scenario = adopt_initial_split(scenario)
     world = build_world(scenario)
     schedule_path = scenario.faults.schedule
@@ -135,4 +183,4 @@ def load_inputs(scenario: Scenario) -> Inputs:
         require_disjoint_splits(scenario, dataset)
     require_plannable_size(world.satellite_count, dataset.spec.class_count)
     label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
-    return Inputs(scenario, world, dataset, label_counts, faults)
+    return Inputs(scenario, world, dataset, label_counts, faults, originals=originals)

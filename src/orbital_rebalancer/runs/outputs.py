@@ -47,8 +47,9 @@ def require_empty_directory(directory: Path) -> None:
 
     What a run leaves if it is interrupted before it writes scenario.toml does not count.
     """
-    lock_path = RunDirectory(directory).lock
-    patterns = (lock_path.name, IDENTITY_FILE, TEMPORARY_PATTERN) if lock_path.exists() else ()
+    run = RunDirectory(directory)
+    names = run.lock.name, run.inputs.name, IDENTITY_FILE
+    patterns = (*names, TEMPORARY_PATTERN) if run.lock.exists() else ()
     if directory.is_dir() and not all(
         any(map(path.match, patterns)) for path in directory.iterdir()
     ):

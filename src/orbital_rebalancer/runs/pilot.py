@@ -9,10 +9,11 @@ from xxhash import xxh3_128_hexdigest
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_record
+from orbital_rebalancer.jobs.encoding import encode_weights, hash_constellation
+from orbital_rebalancer.jobs.user_code import list_root_modules
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.scope import list_job_differences
-from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_value
-from orbital_rebalancer.runs.user_code import list_root_modules
+from orbital_rebalancer.runs.fingerprint import describe_settings, hash_product_code, hash_value
 from orbital_rebalancer.scenario.schema import (
     ClusterSettings,
     FaultSettings,
@@ -64,9 +65,10 @@ def load_pilot(inputs: "Inputs") -> Pilot:
         if list_root_modules(scenario):  # The user's model or algorithm may read anything.
             scenario = msgspec.structs.replace(scenario, cluster=inputs.scenario.cluster)
             return _train_pilot(scenario, inputs)
-        fingerprinter = Fingerprinter()
-        description = fingerprinter.describe_job(scenario, inputs.dataset)
-        key = hash_value(["pilot", description, fingerprinter.product_hash])
+        weights_hash = xxh3_128_hexdigest(encode_weights(inputs.trainer.export_initial_weights()))
+        hashes = hash_constellation(inputs.world), inputs.dataset.fingerprint, weights_hash
+        values = describe_settings(scenario), inputs.label_counts.tolist()
+        key = hash_value(["pilot", values, hashes, hash_product_code()])
         with lock_entry(xxh3_128_hexdigest(key.encode())) as entry:
             path = entry / "pilot.json"
             if (pilot := read_record(path, Pilot)) is None:

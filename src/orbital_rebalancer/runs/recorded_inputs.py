@@ -1,18 +1,14 @@
 """A run keeps its split, contacts and model layout, even if this release would derive others."""
 
-from collections.abc import Iterator
 from dataclasses import replace
-from itertools import islice
 
 import msgspec
 
 from orbital_rebalancer.checker.run_files import read_contacts
 from orbital_rebalancer.constellation.contacts import ContactPlan
-from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
-from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runs.stored_readers import (
     has_started_before_format_4,
     select_stored_readers,
@@ -45,24 +41,6 @@ def restore_legacy_model(inputs: Inputs) -> Inputs:
     if is_import_path(inputs.scenario.training.model):
         inputs = replace(inputs, has_legacy_layout=True)
     return _remove_source_unit(inputs)
-
-
-def needs_legacy_layout(inputs: Inputs, log: StoppedLog) -> bool:
-    """Return whether the verified log began with a shorter flat vector than that of inputs.
-
-    The history of a host that replaced another does not show which release started the run.
-    """
-    if inputs.has_legacy_layout or not is_import_path(inputs.scenario.training.model):
-        return False
-    parameter_count = inputs.trainer.parameter_count
-
-    def has_shorter_vector(payloads: Iterator[bytes]) -> bool:
-        return any(
-            isinstance(record, Genesis) and record.parameter_count < parameter_count
-            for record in map(decode_log_record, islice(payloads, 1))
-        )
-
-    return log.inspect_payloads(has_shorter_vector)
 
 
 def _restore_contacts(inputs: Inputs, directory: RunDirectory) -> Inputs:

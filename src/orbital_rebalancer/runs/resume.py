@@ -7,12 +7,13 @@ from typing import Any
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.jobs.manifest import has_snapshot
 from orbital_rebalancer.records.log import Finish, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import is_intact
 from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
-from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.launch_inputs import open_inputs
 from orbital_rebalancer.runs.log_guard import read_stored_payloads, verify_finished_run
 from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.outputs import read_json
@@ -28,11 +29,11 @@ from orbital_rebalancer.runs.run import (
 )
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
+from orbital_rebalancer.scenario.stored import read_stored_scenario
+from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.transport.credentials import read_secret
 
@@ -50,7 +51,9 @@ def resume_run(
     its last commit.
     """
     directory, values = require_run_directory(run_directory), parse_overrides(overrides)
-    scenario = read_relocated_scenario(directory)
+    scenario = read_stored_scenario(directory.scenario)
+    if not has_snapshot(directory):
+        scenario = read_relocated_scenario(directory)
     path_keys = {"import_directories", *get_input_paths(scenario)}
     if fixed_keys := [key for key in values if not (key in path_keys or is_resumable_key(key))]:
         raise InputError(
@@ -72,14 +75,9 @@ def resume_run(
     if not finish and values.keys().isdisjoint(STOPPING_KEYS):
         scenario = _revert_unused_limits(scenario, directory, secret_file)
     scenario = apply_overrides(scenario, values)
-    try:
-        validate_files(scenario)
-    except InputError as error:
-        raise InputError(f"{error} If it has moved, use `resume --set KEY=PATH`.") from error
     mode: LaunchMode = "finish" if finish else "reopen"
-    options = read_identity(directory).options
-    with select_stored_readers(directory):  # launch_host reads the move table.
-        inputs, secret = load_inputs(scenario), read_secret(secret_file)
+    options, secret = read_identity(directory).options, read_secret(secret_file)
+    with open_inputs(scenario, directory, options, secret) as inputs:
         return launch_host(
             inputs, run_directory, options, secret, on_progress, mode, polls_satellites=has_work
         )

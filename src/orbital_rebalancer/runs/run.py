@@ -21,7 +21,6 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
-from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import separate_from_original
 from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
@@ -42,10 +41,8 @@ from orbital_rebalancer.runs.inherited_log import is_at_recorded_path
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.job_setup import (
     PreparedJob,
-    bind_job_to_log,
-    describe_versions,
-    monitor_job,
     prepare_job,
+    store_job,
 )
 from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
@@ -83,7 +80,6 @@ from orbital_rebalancer.runtime.cluster import (
 )
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.gauge_file import read_gauges
-from orbital_rebalancer.runtime.joined_log import begins_job
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
 from orbital_rebalancer.scenario.schema import Scenario
@@ -96,6 +92,7 @@ __all__ = [
     "ProgressCallback",
     "delete_finished_log",
     "launch_host",
+    "lock_directory",
     "open_deployment",
     "repeat_handovers",
     "run_scenario",
@@ -124,20 +121,16 @@ def launch_host(
     on_progress: ProgressCallback = None,
     mode: LaunchMode = "run",
     polls_satellites: bool = True,
-    joined_format_version: int | None = None,
 ) -> dict[str, Any]:
     """Start or continue one host's part of a run. Only host 0 returns the full summary.
 
     polls_satellites is that of the Continuation, if this start reopens the job.
-    joined_format_version is the one for which an empty host has loaded inputs.
     """
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
     prepared = prepare_job(inputs, run_directory, options, has_started)
     job, identity, fingerprint = prepared.job, prepared.identity, prepared.fingerprint
     if has_started:
-        joined_format_version = read_identity(directory).joined_format_version
-        job = dataclasses.replace(job, job_id=read_identity(directory).job_id)
         if mode == "run" and _has_been_reopened(job, directory, options, secret):
             mode = "reopen"
         if mode != "reopen" and directory.summary.exists():
@@ -149,7 +142,7 @@ def launch_host(
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(open_deployment(job.scenario, options, secret))
         topology = stack.enter_context(contextlib.closing(bind_host(job, deployment, fingerprint)))
-        stack.enter_context(_lock_directory(directory))
+        stack.enter_context(lock_directory(directory))
         if mode != "finish":
             require_writable_stores(directory.satellites)
         satellites = topology.get_satellites(options.host_index)
@@ -157,13 +150,7 @@ def launch_host(
         if has_started:
             log = separate_from_original(log)
             options = msgspec.structs.replace(options, run_name=log.deployment.run_name)
-
-        def verify_log() -> None:
-            nonlocal job
-            job_id = has_started and _find_binding_job_id(log)
-            job = dataclasses.replace(job, job_id=job_id or log.resolve_job_alias(identity.job_id))
-            log.verify_log(job.job_id)
-
+        verify_log = partial(log.verify_log, job.job_id)
         verify_log()
         if has_started and mode != "finish":  # A later horizon is validated against the gauges.
             log.discard_stale_gauges()
@@ -173,26 +160,21 @@ def launch_host(
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits, gauges):
                 hand_over_after_restart(job, log)
                 return publish_host_summary(directory, options.host_index)
-        if not has_started:
-            _require_joined_log(log, joined_format_version)
-        prepared = bind_job_to_log(prepared, job.job_id, log)
-        job = prepared.job
+        stack.enter_context(store_job(prepared, directory))
         summary = read_json(directory.summary) if directory.summary.exists() else None
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
         if mode == "reopen" and summary and polls_satellites and not summary.get("reached_target"):
             require_old_disks(job, directory, topology)
-        must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
+        must_reopen = has_started and _prepare_continuation(job, log, mode)
         if mode == "reopen" and not must_reopen and must_fetch_result(job, log):
             is_replacement = not has_executed_plans(directory, log.satellites)
             must_reopen, polls_satellites = True, is_replacement and has_reached_target(log)
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(
             identity,
-            job_id=job.job_id,
             options=options,
             is_relocated=log.is_shared,
-            joined_format_version=joined_format_version,
         )
         with store_settings(log, identity) as (on_accept, on_refusal):
             # After a stop, the difference from run.json makes `resume` repeat the reopening.
@@ -234,31 +216,6 @@ def launch_host(
         return write_summary(job, log, provisioning_wall_s)
 
 
-def _find_binding_job_id(log: StoppedLog) -> str | None:
-    """Return the id in run.json, unless this is one of several hosts and has never used it.
-
-    Releases compute different ids, and all hosts of a job that has yet to begin need the same one.
-    """
-    directory = log.directory
-    job_id = read_identity(directory).job_id
-    is_binding = (
-        len(log.deployment.hosts) <= 1
-        or any(map(Path.exists, (directory.summary, directory.progress, directory.commit_log)))
-        or has_executed_plans(directory, log.satellites)
-        or log.inspect_payloads(partial(begins_job, job_id))
-    )
-    return job_id if is_binding else None
-
-
-def _require_joined_log(log: StoppedLog, joined_format_version: int | None) -> None:
-    """Raise InputError if a new job would begin on inputs that were read for an older format."""
-    if joined_format_version and joined_format_version < FORMAT_VERSION and log.is_empty():
-        raise InputError(
-            f"the log {log.deployment.run_name!r} of format version {joined_format_version} was "
-            "deleted from etcd while this host loaded its inputs. Repeat the command."
-        )
-
-
 def _has_been_reopened(
     job: Job, directory: RunDirectory, options: HostOptions, secret: str | None
 ) -> bool:
@@ -297,9 +254,7 @@ def _restore_finish(
             write_summary(job, log, summary["provisioning_wall_s"], summary["wall_time_s"])
 
 
-def _prepare_continuation(
-    job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
-) -> bool:
+def _prepare_continuation(job: Job, log: StoppedLog, mode: LaunchMode) -> bool:
     """Validate new stopping settings, and return whether the log must be reopened."""
     validate_late_host_zero(job, log, can_reopen=mode != "finish")
     directory, has_new_limits = log.directory, has_changed_limits(job, log)
@@ -309,7 +264,6 @@ def _prepare_continuation(
         if mode != "finish":
             wait_for_approval(job, log, accepted)
     log.restore_snapshot()
-    log.write_job_alias(computed_job_id, job.job_id)
     migrate_run(directory)
     if (mode == "reopen" and directory.summary.exists()) or (mode != "finish" and has_new_limits):
         log.remove_summary()
@@ -331,7 +285,7 @@ def _run_cluster(
     if topology.host_count > 1:
         start_description = (
             f"Waiting for {topology.host_count} hosts with the same code, scenario and inputs "
-            f"(here: code {describe_versions(job)}, job {job.job_id})"
+            f"(here: code {prepared.fingerprint.code}, job {job.job_id})"
         )
 
     def report_progress(progress: Progress) -> None:
@@ -350,7 +304,6 @@ def _run_cluster(
         log_offsets = stack.enter_context(contextlib.ExitStack())
         log_offsets.enter_context(advance_log_offsets())
         counters = SharedCounters(len(topology.routes), topology.host_count)
-        services = stack.enter_context(monitor_job(prepared, log, counters))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster
@@ -369,7 +322,7 @@ def _run_cluster(
                     directory,
                     report_progress,
                     partial(verify_stores, job, directory, topology.host_index),
-                    [*services, *tasks],
+                    tasks,
                     counters,
                 )
         except DivergenceError as error:
@@ -420,7 +373,7 @@ def delete_finished_log(
     ):
         log = StoppedLog(scenario, deployment, directory, range(0))
         if log.is_fully_copied():
-            with _lock_directory(directory):
+            with lock_directory(directory):
                 if directory.summary.exists() and log.is_fully_copied():
                     separate_from_original(log).delete_from_etcd()
 
@@ -438,7 +391,7 @@ def repeat_handovers(
             log = StoppedLog(scenario, deployment, directory, range(0))
             is_open = log.read_state(SNAPSHOT_TIMEOUT_S).is_open
             if is_open and log.read_first_leader_id() == open_log_id:
-                with _lock_directory(directory):
+                with lock_directory(directory):
                     log.hand_over_tensors()
                     hand_over_history(scenario, deployment, directory)
     except (InputError, InfeasibleError) as error:  # A finished run needs no etcd.
@@ -459,7 +412,7 @@ def open_deployment(
 
 
 @contextlib.contextmanager
-def _lock_directory(directory: RunDirectory) -> Iterator[None]:
+def lock_directory(directory: RunDirectory) -> Iterator[None]:
     require_writable_directory(directory.root)
     with contextlib.ExitStack() as stack:
         for _ in range(LOCK_ATTEMPT_COUNT):  # `status` holds the lock for an instant

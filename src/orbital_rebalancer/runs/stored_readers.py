@@ -19,14 +19,14 @@ def select_stored_readers(
 
     joined_format_version stands for that of run.json in a directory that is still empty.
     """
-    return select_readers(joined_format_version or _read_first_format_version(directory))
+    return select_readers(joined_format_version or read_first_format_version(directory))
 
 
 def has_started_before_format_4(directory: RunDirectory) -> bool:
-    return _read_first_format_version(directory) in (1, 2, 3)
+    return read_first_format_version(directory) in (1, 2, 3)
 
 
-def _read_first_format_version(directory: RunDirectory) -> int | None:
+def read_first_format_version(directory: RunDirectory) -> int | None:
     """Return None before the first start. A migration changes neither source of the version."""
     versions = []
     if directory.scenario.exists():  # A refused launcher leaves only its run.json.

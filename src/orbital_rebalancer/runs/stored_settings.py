@@ -11,7 +11,6 @@ from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import describe_settings
 from orbital_rebalancer.runs.identity import RunIdentity, read_identity, write_identity
-from orbital_rebalancer.runs.module_records import MODULE_RECORD_DIRECTORY
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME
 from orbital_rebalancer.scenario.loader import format_scenario
@@ -72,7 +71,7 @@ def _remove_unstarted_run(directory: RunDirectory) -> None:
     """Remove what a refused launcher wrote to its empty directory."""
     for path in directory.satellites, directory.history, directory.models, directory.injector:
         shutil.rmtree(path, ignore_errors=True)
-    shutil.rmtree(directory.root / MODULE_RECORD_DIRECTORY, ignore_errors=True)
+    shutil.rmtree(directory.inputs, ignore_errors=True)
     for path in (
         directory.root / GAUGE_FILE_NAME,
         directory.log_id,

@@ -6,22 +6,19 @@ from pathlib import Path
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_world
-from orbital_rebalancer.constellation.world import build_world
-from orbital_rebalancer.datasets.layout import summarize_names
+from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.jobs.user_code import find_loaded_modules, find_user_code
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.runs.fingerprint import JobDescription, has_input_hash
 from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.module_records import list_changed_modules, list_refused_hashes
+from orbital_rebalancer.runs.stored_job_checks import list_world_changes
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
-from orbital_rebalancer.runs.user_code import find_loaded_modules, find_user_code
-from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.weight_signatures import find_changed_tensor
 
@@ -34,9 +31,8 @@ def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: J
         changes.append(f"the host options were {stored.options}")
     if not changes and stored.format_version == 1:
         changes += _list_changed_tiles(directory, job)
-    if not changes and directory.world.exists() and not _has_same_world(directory, job):
-        _require_no_decayed_satellite(directory, job)
-        changes.append(_describe_changed_inputs(job, "the contacts or batteries", "constellation."))
+    if not changes:
+        changes += list_world_changes(directory, job)
     if changes:
         raise InputError(
             f"{directory.root} cannot continue as another job: {'; '.join(changes)}. Undo that "
@@ -99,20 +95,6 @@ def _get_import_root(module_name: str, path: Path) -> Path:
     return path.parents[module_name.count(".") + (path.stem == "__init__")]
 
 
-def _require_no_decayed_satellite(directory: RunDirectory, job: Job) -> None:
-    """Raise InputError if the new horizon skips a satellite that the earlier one did not."""
-    scenario, horizon_s = job.scenario, read_accepted_settings(directory)["training.horizon_s"]
-    if not scenario.constellation.elements or scenario.training.horizon_s == horizon_s:
-        return
-    world = build_world(apply_overrides(scenario, {"training.horizon_s": horizon_s}))
-    if names := sorted(set(world.node_names) - set(job.world.node_names)):
-        raise InputError(
-            f"{scenario.constellation.elements}: SGP4 cannot propagate {summarize_names(names)} to "
-            f"training.horizon_s = {scenario.training.horizon_s:g} plus two periods, and a run "
-            f"keeps its satellites. Choose a horizon nearer to {horizon_s:g}, or start a new run."
-        )
-
-
 def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
     inputs = get_input_paths(job.scenario)
     paths = [path for key, path in inputs.items() if key.startswith(key_prefixes)]
@@ -135,36 +117,3 @@ def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
         if path.exists() and path.read_bytes().startswith(expected):
             return  # Disk faults may have damaged the other stores.
     yield _describe_changed_inputs(job, "the tiles", "data.source")
-
-
-def _are_close(first: RecordArray, second: RecordArray) -> bool:
-    if first.dtype.names:  # Format version 1 recorded no light times.
-        names = set(first.dtype.names) - {"light_s"}
-        return all(_are_close(first[name], second[name]) for name in names)
-    return first.shape == second.shape and np.allclose(first, second, rtol=1e-9, atol=1e-6)
-
-
-def _cut_sunlight(world: WorldRecord, end_s: float) -> RecordArray:
-    """Eclipses are computed as far as the horizon, which may have been extended."""
-    rows = world.sunlight[world.sunlight["start_s"] < end_s]
-    rows["end_s"] = np.minimum(rows["end_s"], end_s)
-    return rows
-
-
-def _has_same_world(directory: RunDirectory, job: Job) -> bool:
-    """Logged plans refer to contacts by row, so a new release must compute the same rows."""
-    stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
-    names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight"}
-    horizon_s = read_accepted_settings(directory)["training.horizon_s"]
-    end_s = min(horizon_s, stored.sunlight["end_s"].max(initial=0))
-    if not _are_close(_cut_sunlight(stored, end_s), _cut_sunlight(current, end_s)):
-        return False
-    if not all(_are_close(getattr(stored, name), getattr(current, name)) for name in names):
-        return False
-    if not (directory.contacts.exists() or directory.contacts_v1.exists()):
-        return True
-    rows = read_contacts(directory)
-    contacts.get_overlapping(0.0, float(rows["start_s"].max(initial=0)) + 1)
-    count = min(len(rows), len(contacts.rows))
-    is_written = rows["end_s"][:count] > 0  # A power loss can leave holes in the file.
-    return _are_close(rows[:count][is_written], contacts.rows[:count][is_written])

@@ -36,10 +36,6 @@ class SharedCounters:
         """Of the coordinator that sent the last BeginEpoch, or 0 before the first one."""
         self.filtered_hosts = allocate_counters(host_count)
         """Per host, 1 if this host's probes find the ports of all its coordinators filtered."""
-        self.approval_poll_count = allocate_counters(1)
-        """Changes while any process waits for the approval of a module. Increments may be lost."""
-        self.log_reply_count = allocate_counters(1)
-        """How often wait_for_job_end has read the log."""
         self.initial_term = allocate_counters(1)
         self.first_leader_id = mmap.mmap(-1, mmap.PAGESIZE)
         """JoinedLog writes these two. The id is padded with NUL bytes."""

@@ -114,7 +114,7 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Clu
     if len(deployment.hosts) > 1 and job.scenario.cluster.etcd_endpoints:
         # Bad options are reported before the wait for etcd.
         build_topology(job.scenario, deployment, fingerprint, satellite_count).close()
-        cluster_id = _query_cluster_id(job.scenario, deployment)
+        cluster_id = query_cluster_id(job.scenario, deployment)
         fingerprint = fingerprint._replace(etcd_cluster_id=cluster_id)
     return build_topology(job.scenario, deployment, fingerprint, satellite_count)
 
@@ -134,7 +134,7 @@ def query_log_state(
     return msgspec.msgpack.decode(reply, type=LogState)
 
 
-def _query_cluster_id(scenario: Scenario, deployment: Deployment) -> int:
+def query_cluster_id(scenario: Scenario, deployment: Deployment) -> int:
     def query_log() -> bytes:
         with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
             return b"%d" % log.get_cluster_id()

@@ -102,8 +102,6 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """As in Host, but False once the launcher has begun an attempt."""
     filtered_hosts: list[int] = []
     """The hosts whose coordinators' ports do not accept this host's connections."""
-    approval_wait_s: float = 0.0
-    """ApprovalWait.total_s."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):
@@ -120,8 +118,14 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True):
     """Fills a TCP segment, so that a path that drops large packets also drops heartbeats."""
     is_in_disk_wait: bool = False
     """If set, the heartbeat does not count: the launcher has waited too long for its disk."""
-    log_reply_count: int = 0
-    """As in SharedCounters."""
+
+
+class CompareLibraries(msgspec.Struct, frozen=True, tag=True):
+    """Precedes the heartbeats or a Subscribe. A launcher with other versions disconnects."""
+
+    host_index: int
+    versions: dict[str, str]
+    """As in Job."""
 
 
 class HostWarnings(msgspec.Struct, frozen=True, tag=True):
@@ -189,6 +193,13 @@ class ReadTensorChunk(msgspec.Struct, frozen=True, tag=True):
     offset: int
 
 
+class ReadInputChunk(msgspec.Struct, frozen=True, tag=True):
+    """As ReadTensorChunk, for a file in inputs/."""
+
+    name: str
+    offset: int
+
+
 class FetchTensors(msgspec.Struct, frozen=True, tag=True):
     """Leader to launcher: copy the files that the host lacks from the hosts in sources."""
 
@@ -208,7 +219,9 @@ LAUNCHER_DECODER = build_decoder(
     | StopRun
     | FetchHistory
     | ReadTensorChunk
+    | ReadInputChunk
     | FetchTensors
+    | CompareLibraries
     | Heartbeat
     | HostWarnings
 )

@@ -76,7 +76,9 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
 
     def connect_peer(peer: int) -> tuple[Connection, float]:
         route = topology.launcher_routes[peer]
-        return Connection(poller, *route, lambda *_: None, lambda _: None), time.monotonic()
+        connection = Connection(poller, *route, lambda *_: None, lambda _: None)
+        connection.queue_frame(host.encode_library_versions())
+        return connection, time.monotonic()
 
     peers = set(range(topology.host_count)) - {topology.host_index}
     connections = {peer: connect_peer(peer) for peer in peers}
@@ -94,7 +96,6 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             continue
         is_in_disk_wait = disk_wait_s > DISK_WAIT_TIMEOUT_FACTOR * timeout_s
         fields = topology.host_index, ticks[1], host.read_coordinators(), tick_count
-        log_reply_count = host.counters.log_reply_count[0]
         for peer, (connection, opened_s) in connections.items():
             # TCP's retransmission back-off would delay a handshake long after a partition's end.
             is_overdue = connection.is_connecting and time.monotonic() - opened_s > timeout_s
@@ -110,7 +111,7 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             if not _has_filtered_port(host, probes[peer]):
                 segment_bytes = connection.get_segment_bytes() or MAX_PADDING_BYTES
                 padding = bytes(min(segment_bytes, MAX_PADDING_BYTES))
-                heartbeat = Heartbeat(*fields, padding, is_in_disk_wait, log_reply_count)
+                heartbeat = Heartbeat(*fields, padding, is_in_disk_wait)
                 connections[peer][0].send_frame(encode(heartbeat))
 
 

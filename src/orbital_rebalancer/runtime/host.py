@@ -8,9 +8,10 @@ import msgspec
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.volatile_state import VolatileState
-from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
+from orbital_rebalancer.runtime.control import CompareLibraries
 from orbital_rebalancer.runtime.model_workers import ModelWorkers
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
@@ -65,6 +66,9 @@ class Host:
         """Return a host's index and address, for messages."""
         hosts = self.deployment.hosts
         return f"host {host_index} ({hosts[host_index]})" if hosts else "this host"
+
+    def encode_library_versions(self) -> bytes:
+        return encode(CompareLibraries(self.topology.host_index, self.job.library_versions))
 
     def format_coordinator_id(self, endpoint: int, token: int) -> str:
         """Return the id under which one start of a coordinator acquires terms."""

@@ -144,11 +144,7 @@ class HostHealth:
     def _find_slow(self, statuses: Mapping[int, HostStatus]) -> dict[int, float]:
         """Return the slow hosts of this attempt, each with the time that the others would take."""
         initial = self._initial_statuses
-        indices = {  # The times of a host that has waited for etcd say nothing about its speed.
-            index
-            for index in self._loads.keys() & statuses.keys()
-            if statuses[index].approval_wait_s <= initial[index].approval_wait_s
-        }
+        indices = self._loads.keys() & statuses.keys()
         busy_s = {index: statuses[index].busy_s - initial[index].busy_s for index in indices}
         blocked_s = {
             index: statuses[index].blocked_s - initial[index].blocked_s for index in indices

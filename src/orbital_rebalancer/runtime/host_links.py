@@ -261,5 +261,6 @@ class HostLinks:
 
         loop, route = asyncio.get_running_loop(), self._topology.launcher_routes[index]
         link = HostLink(Connection(loop, *route, handle_frame, handle_close))
+        link.connection.queue_frame(self._host.encode_library_versions())
         link.connection.send_frame(encode(Subscribe()))
         return link

@@ -22,11 +22,11 @@ from orbital_rebalancer.records.history import (
     UnscheduledFault,
 )
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
-from orbital_rebalancer.runtime.approval_wait import ApprovalWait
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
     BeginEpoch,
+    CompareLibraries,
     EpochReady,
     FetchHistory,
     FetchTensors,
@@ -35,6 +35,7 @@ from orbital_rebalancer.runtime.control import (
     HostWarnings,
     LogFailure,
     Progress,
+    ReadInputChunk,
     ReadTensorChunk,
     StopRun,
     Subscribe,
@@ -52,6 +53,7 @@ from orbital_rebalancer.runtime.history_writer import (
 )
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
+from orbital_rebalancer.runtime.input_transfer import read_input_chunk
 from orbital_rebalancer.runtime.leader_monitor import LeaderMonitor
 from orbital_rebalancer.runtime.log_state import wait_for_job_end
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
@@ -94,7 +96,6 @@ class Launcher:
         self._heartbeats = HeartbeatMonitor(
             host.topology.host_count, host.topology.host_index, self._settings.failure_timeout_s
         )
-        self._approval_wait = ApprovalWait(self._settings.failure_timeout_s)
         self._services: list[Task] = []
         self._self_test_limit_s: float | None = None
         self._injector = None
@@ -141,7 +142,7 @@ class Launcher:
             self._leader.publish_coordinators()
             self._start_services()
             for task in tasks:
-                self._supervisor.watch_task(task, partial(self._handle_task_outcome, task))
+                self._supervisor.watch_task(task, lambda outcome: None)
             self._supervisor.start_children(self._host.satellites, is_fresh)
             for listener in topology.listeners[None]:
                 serve_connections(self._loop, listener, self._read_frame, self._handle_close)
@@ -178,10 +179,6 @@ class Launcher:
     def is_history_fetched(self) -> bool:
         """Whether host 0 has all of this host's history."""
         return self._is_fetched.is_set()
-
-    def _handle_task_outcome(self, task: Task, outcome: bytes | StopRun) -> None:
-        if task.is_required and isinstance(outcome, StopRun):
-            self._request_stop(outcome)
 
     def _start_services(self) -> None:
         host, timeout_s = self._host, self._settings.failure_timeout_s
@@ -240,7 +237,23 @@ class Launcher:
         peer_name, token = connection.refusal
         own_token = self._host.topology.listeners[None][0].security.token
         if difference := describe_token_difference(own_token, token):
-            self._mismatch = f"this host and the host at {peer_name} have different {difference}"
+            self._record_mismatch(f"the host at {peer_name}", difference)
+
+    def _compare_libraries(self, connection: Connection, message: CompareLibraries) -> None:
+        """Only the libraries that both hosts have count, since one may be optional."""
+        own_versions = self._host.job.library_versions
+        if differences := [
+            f"{name} {own_versions[name]} and {version}"
+            for name, version in message.versions.items()
+            if own_versions.get(name, version) != version
+        ]:
+            connection.abort()
+            peer = self._host.get_host_name(message.host_index)
+            self._record_mismatch(peer, f"library versions ({', '.join(differences)})")
+
+    def _record_mismatch(self, peer: str, difference: str) -> None:
+        if self._mismatch is None:
+            self._mismatch = f"this host and {peer} have different {difference}"
             self._loop.call_later(MISMATCH_GRACE_S, self._stop_for_mismatch)
 
     def _stop_for_mismatch(self) -> None:
@@ -278,7 +291,6 @@ class Launcher:
             start_id=get_start_id(self._host.history_path),
             is_empty_replacement=self._host.is_empty_replacement and not self._term,
             filtered_hosts=self._host.counters.list_filtered_hosts(),
-            approval_wait_s=self._approval_wait.total_s,
         )
         self._notify_subscribers(status)
 
@@ -287,8 +299,7 @@ class Launcher:
         if self._stop.done():
             return
         self._leader.inspect_leader(elapsed_s := clock.measure_tick_s())
-        self._approval_wait.advance_time(self._host.counters.approval_poll_count[0], elapsed_s)
-        self._watchdog.inspect_processes(elapsed_s, self._approval_wait.is_exempt)
+        self._watchdog.inspect_processes(elapsed_s)
         self._heartbeats.advance_time(elapsed_s)
         self._send_status()
         has_worked = self._watchdog.is_busy or self._leader.has_progressed
@@ -339,10 +350,13 @@ class Launcher:
             connection.send_frame(encode(reply))
             if reply.is_complete:
                 self._is_fetched.set()
+        elif isinstance(message, ReadInputChunk):
+            connection.send_frame(read_input_chunk(self._host.directory, message))
         elif self._stop.done():
             return
+        elif isinstance(message, CompareLibraries):
+            self._compare_libraries(connection, message)
         elif isinstance(message, Heartbeat):
-            self._approval_wait.record_reply_count(message.host_index, message.log_reply_count)
             if self._heartbeats.record_heartbeat(message):
                 self._stalled_s = 0.0
         elif isinstance(message, HostWarnings):

@@ -57,7 +57,6 @@ def wait_for_job_end(host: Host) -> None:
             time.sleep(interval_s)
             with contextlib.suppress(LogUnavailableError):
                 has_finished = read_log_state(log).has_finished
-                host.counters.log_reply_count[0] += 1
                 if has_finished and had_finished:
                     JoinedLog(host, log).reject_reused_name()
                     return

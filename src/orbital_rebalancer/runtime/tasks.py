@@ -49,15 +49,11 @@ class Task:
         blocked_timeout_s: float,
         kept_sockets: Sequence[socket.socket] = (),
         get_progress_count: Callable[[], int] = lambda: 0,
-        *,
-        is_required: bool = False,
     ) -> None:
         """blocked_timeout_s limits the time in which neither the process nor a descendant runs.
 
         Failures are not consecutive if the result of get_progress_count changes between them.
-        If is_required, a launcher that supervises this task for its caller stops when it fails.
         """
-        self.is_required = is_required
         self._get_progress_count = get_progress_count
         self._name, self._function, self._kept_sockets = name, function, kept_sockets
         self._timeouts_s = {

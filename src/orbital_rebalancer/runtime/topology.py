@@ -171,6 +171,20 @@ def _bind_listener(topology: ClusterTopology, endpoint: int | None, route: PeerR
     return PeerRoute(listener.getsockname()[:2], route.security)
 
 
+def list_peer_routes(
+    scenario: Scenario, deployment: Deployment, fingerprint: Fingerprint
+) -> list[PeerRoute]:
+    """Return the routes to the other hosts' launchers, without binding a port."""
+    entries = [parse_address(text, DEFAULT_PORT, "--hosts") for text in deployment.hosts]
+    hosts = [(resolve_host(name, "--hosts"), port) for name, port in entries]
+    security = _build_security(scenario, deployment, fingerprint, [name for name, _ in hosts])
+    return [
+        PeerRoute(address, security)
+        for index, address in enumerate(hosts)
+        if index != deployment.host_index
+    ]
+
+
 def build_topology(
     scenario: Scenario, deployment: Deployment, fingerprint: Fingerprint, satellite_count: int
 ) -> ClusterTopology:

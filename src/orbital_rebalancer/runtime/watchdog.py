@@ -72,15 +72,12 @@ class Watchdog:
         self.self_test_s: float | None = None
         """While the host is left out: how long it last took all satellites to sync a write."""
 
-    def inspect_processes(self, elapsed_s: float, is_waiting_for_log: bool = False) -> None:
-        """Update the attributes, and restart the processes that hang while their peers run.
-
-        If is_waiting_for_log, a satellite or worker inside a handler neither hangs nor works.
-        """
+    def inspect_processes(self, elapsed_s: float) -> None:
+        """Update the attributes, and restart the processes that hang while their peers run."""
         previous, self._counts = self._counts, self._shared_counts.copy()
         increments = self._counts - previous
         has_progressed = bool((increments > 2 * self._is_probed).any())
-        if self._host.workers is not None and not is_waiting_for_log:
+        if self._host.workers is not None:
             # Satellites and the leader sleep while the workers compute.
             has_progressed |= self._host.workers.poll_activity() and not self._is_frozen()
         self._is_probed &= increments == 0
@@ -90,8 +87,7 @@ class Watchdog:
         if has_work and self._host.topology.host_count > 1 and self._are_blocked(pending):
             self.blocked_s += elapsed_s
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
-        is_exempt = has_progressed or is_waiting_for_log
-        state, stalled = (None, []) if is_exempt else self._find_stalled(pending)
+        state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
         self._probe_stalled_disk(increments == 0, elapsed_s)
         self._probe_coordinator_disk(elapsed_s)

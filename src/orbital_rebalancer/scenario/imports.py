@@ -13,7 +13,6 @@ from typing import Any
 
 from orbital_rebalancer.base.descriptors import identify_text_files
 from orbital_rebalancer.base.errors import InputError, UserCodeError
-from orbital_rebalancer.scenario.executed_files import track_executed_files
 
 BUILTIN_POLICY_PREFIXES = ("fraction:", "floor:", "table:")
 
@@ -60,8 +59,6 @@ def import_object(import_path: str, key: str) -> Any:
     if not module_name or not object_name:
         raise InputError(f"{key} = {import_path!r}: expected the form package.module:name.")
     importlib.invalidate_caches()
-    if module_name.partition(".")[0] != "orbital_rebalancer":
-        track_executed_files()
     try:
         value = pkgutil.resolve_name(import_path)
     except (Exception, SystemExit) as error:

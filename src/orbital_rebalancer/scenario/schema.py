@@ -446,6 +446,13 @@ class Scenario(Section, frozen=True):
             "If unset: the scenario's directory."
         ),
     ] = ()
+    input_files: Annotated[
+        tuple[str, ...],
+        describe_file(
+            "Files and directories that your own code opens. A run stores them, and its hosts "
+            "compare them."
+        ),
+    ] = ()
     constellation: ConstellationSettings = field(default_factory=ConstellationSettings)
     links: LinkSettings = field(default_factory=LinkSettings)
     ground: GroundSettings = field(default_factory=GroundSettings)

@@ -177,6 +177,7 @@ def validate_files(scenario: Scenario) -> None:
 
     The loader does not call this: a finished run stays readable after its inputs have moved.
     """
-    for name, path in get_input_paths(scenario).items():
+    declared_paths = (("input_files", path) for path in scenario.input_files)
+    for name, path in (*get_input_paths(scenario).items(), *declared_paths):
         if not os.path.exists(path):
             raise InputError(f"{name}: {path} does not exist.")

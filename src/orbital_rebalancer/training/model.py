@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 Tensors: TypeAlias = dict[str, Float32Array]
+NamedArrays: TypeAlias = dict[str, np.typing.NDArray[Any]]
 TensorShapes: TypeAlias = Mapping[str, tuple[int, ...]]
 LayerObserver: TypeAlias = Callable[[Matrix, Float32Array, Float32Array], None]
 """Receives a matrix's inputs[tile, row, input] and the loss's gradients[tile, row, output].

@@ -3,18 +3,24 @@
 from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
-from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, Tensors
+from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, NamedArrays, Tensors
+from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.training.pytorch.model import TorchModel
 
 EVALUATION_BATCH_SIZE = 32
 MIN_FLOPS_PER_WORKER = 1e11
@@ -39,12 +45,33 @@ class Trainer:
         # A factory may download weights, and a file may hold constant buffers. Both must happen
         # before the satellites are forked.
         self._seed = scenario.seed
-        self._initial_parameters = self._build_initial_parameters(scenario.seed)
-        model.frozen_weights = tuple(
-            part.read(self._initial_parameters) for part in model.layout.frozen
-        )
+        self._set_initial_parameters(self._build_initial_parameters(scenario.seed))
         path = self._initial_path
         self.notices = [] if path is None else list_warm_start_notices(Path(path), spec)
+
+    def _set_initial_parameters(self, parameters: Float32Array) -> None:
+        self._initial_parameters = parameters
+        self.model.frozen_weights = tuple(
+            part.read(parameters) for part in self.model.layout.frozen
+        )
+
+    def export_initial_weights(self) -> NamedArrays:
+        """Return the flat vector of version 0 under the name "", and the model's constants."""
+        if isinstance(self.model, Network):
+            return {"": self._initial_parameters}
+        return cast("TorchModel", self.model).export_constants() | {"": self._initial_parameters}
+
+    def import_initial_weights(self, weights: NamedArrays) -> None:
+        """Replace whatever the factory has loaded by the result of export_initial_weights."""
+        if len(weights[""]) != self.parameter_count:
+            raise InputError(
+                f"training.model now has {self.parameter_count:,} parameters, but had "
+                f"{len(weights['']):,} at the first start. Restore the files and libraries that "
+                "its factory uses."
+            )
+        self._set_initial_parameters(weights[""].copy())
+        if not isinstance(self.model, Network):
+            cast("TorchModel", self.model).import_constants(weights)
 
     def initialize(self, seed: int) -> Float32Array:
         """Return the parameters of model version 0.

@@ -18,10 +18,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 
 def build_policy(
-    scenario: Scenario,
-    satellite_names: Sequence[str],
-    class_names: Sequence[str],
-    label_counts: IntArray,
+    scenario: Scenario, label_counts: IntArray, table_counts: IntArray | None
 ) -> Policy | None:
     """Return the policy that fixes the demand, if any. The loader has rejected malformed names."""
     match scenario.planner.policy.split(":", 1):
@@ -35,8 +32,9 @@ def build_policy(
             targets = compute_fraction_counts(label_counts, float(share))
         case ["floor", floor_count]:
             targets = np.array(min(int(floor_count), int(label_counts.sum())))
-        case ["table", path]:
-            targets = read_target_counts(Path(path), satellite_names, class_names, label_counts)
+        case ["table", _]:
+            assert table_counts is not None, "table_counts is the result of read_table_counts"
+            targets = table_counts
         case _:
             return import_policy(scenario.planner.policy)
     return lambda context: Demand.from_targets(context.held_counts, targets)
@@ -47,11 +45,14 @@ def read_table_counts(
     satellite_names: Sequence[str],
     class_names: Sequence[str],
     label_counts: IntArray,
+    stored_counts: list[list[int]] | None = None,
 ) -> IntArray | None:
     """Return the final counts of the policy table:FILE, or None under another policy."""
     name, _, path = scenario.planner.policy.partition(":")
     if name != "table":
         return None
+    if stored_counts is not None:
+        return np.array(stored_counts, np.int64)
     return read_target_counts(Path(path), satellite_names, class_names, label_counts)
 
 

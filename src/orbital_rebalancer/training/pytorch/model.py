@@ -21,12 +21,15 @@ from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
     ClassTensor,
     LayerObserver,
+    NamedArrays,
     Tensors,
     split_tensors,
 )
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError
 from orbital_rebalancer.training.pytorch.classifier import find_class_tensors
+from orbital_rebalancer.training.pytorch.compilation import disable_compilation
+from orbital_rebalancer.training.pytorch.constants import export_constants, import_constants
 from orbital_rebalancer.training.pytorch.determinism import DeterminismMonitor
 from orbital_rebalancer.training.pytorch.loaded_weights import (
     AdvancingGenerators,
@@ -294,6 +297,14 @@ class TorchModel:
         self._module.load_state_dict(state)
         self._bind_tensors()
 
+    def export_constants(self) -> NamedArrays:
+        """Return the buffers and array attributes that are not in the flat vector."""
+        return export_constants(self._module, self._buffer_names)
+
+    def import_constants(self, arrays: NamedArrays) -> None:
+        """Load the result of export_constants."""
+        import_constants(self._module, self._buffer_names, arrays)
+
     def load_foreign_tensors(self, tensors: Tensors) -> tuple[list[str], list[str]]:
         """Call load_state_dict with its hooks, and return the absent and the unexpected names.
 
@@ -369,6 +380,7 @@ class TorchModel:
                     f"the factory returned {type(module).__name__}, expected a torch.nn.Module."
                 )
             _limit_threads()
+            disable_compilation()
             checks.check_parameter_types(module)
             module.register_forward_hook(_extract_logits)
             if runs_forward:

@@ -1,19 +1,17 @@
 """The source files behind a scenario's import paths, found without executing any of them."""
 
 import ast
-import csv
-import functools
 import importlib.metadata
 import importlib.util
 import inspect
-import os
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
+from orbital_rebalancer.jobs.libraries import is_installed, is_library_file
 from orbital_rebalancer.scenario.imports import is_import_path, list_search_directories
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
@@ -30,26 +28,14 @@ class UserCode(NamedTuple):
     """By module name."""
     library_names: set[str]
     """Top-level names of installed packages. Their imports are not followed."""
+    absent_names: set[str]
+    """The imported names that are no modules, or were not found."""
 
 
 def list_root_modules(scenario: Scenario) -> list[str]:
     """Return the modules that the scenario names."""
     values = get_values(scenario)
     return [values[key].partition(":")[0] for key in IMPORT_KEYS if is_import_path(values[key])]
-
-
-def is_installed(path: Path) -> bool:
-    """Return whether a package installer wrote the file, as with pip install --target."""
-    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts) or any(
-        str(path.relative_to(directory)) in _read_installed_files(directory)
-        for directory in map(os.path.abspath, sys.path)
-        if path.is_relative_to(directory)
-    )
-
-
-def is_library_file(path: Path) -> bool:
-    """Return whether path belongs to an installed package or to the standard library."""
-    return is_installed(path) or path.is_relative_to(Path(os.__file__).parent)
 
 
 def list_installed_package_prefixes(module_paths: dict[str, Path]) -> tuple[str, ...]:
@@ -61,25 +47,16 @@ def list_installed_package_prefixes(module_paths: dict[str, Path]) -> tuple[str,
     )
 
 
-@functools.cache
-def _read_installed_files(directory: str) -> set[str]:
-    """Return the relative paths in the RECORD files. An editable install lists no source file."""
-    return {
-        row[0]
-        for distribution in importlib.metadata.distributions(path=[directory])
-        for row in csv.reader((distribution.read_text("RECORD") or "").splitlines())
-        if row
-    }
-
-
-def find_user_code(scenario: Scenario, includes_nested_imports: bool = True) -> UserCode:
+def find_user_code(scenario: Scenario, loaded_modules: Iterable[tuple[Path, str]] = ()) -> UserCode:
     """Follow the import statements. Absent modules are skipped.
 
-    includes_nested_imports adds those inside functions and blocks, which may never execute.
+    loaded_modules are further files whose statements count, each with its module name or "".
     """
-    pending, visited, code = list_root_modules(scenario), set(), UserCode({}, set())
+    pending, visited, code = list_root_modules(scenario), set(), UserCode({}, set(), set())
     own_packages = {name.partition(".")[0] for name in pending}
     directories = list_search_directories(scenario.import_directories)
+    for path, name in loaded_modules:
+        pending += _list_imports(path, name if path.stem == "__init__" else name.rpartition(".")[0])
     while pending:
         name = pending.pop()
         package = name.partition(".")[0]
@@ -87,7 +64,9 @@ def find_user_code(scenario: Scenario, includes_nested_imports: bool = True) -> 
             continue
         visited.add(name)
         pending.append(name.rpartition(".")[0])
-        spec = _find_module(name, directories)
+        spec = find_module(name, directories)
+        if spec is None:
+            code.absent_names.add(name)
         if spec is None or not spec.has_location or spec.origin is None:
             continue
         if is_installed(path := Path(spec.origin)) and package not in own_packages:
@@ -95,7 +74,7 @@ def find_user_code(scenario: Scenario, includes_nested_imports: bool = True) -> 
         else:
             code.module_paths[name] = path
             parent = name if spec.submodule_search_locations else name.rpartition(".")[0]
-            pending += _list_imports(path, parent, includes_nested_imports)
+            pending += _list_imports(path, parent)
     return code
 
 
@@ -120,17 +99,7 @@ def list_import_names(path: Path) -> list[str]:
     return [".".join(parts[index:]) for index in reversed(range(len(parts)))]
 
 
-def find_import_name(path: Path, directories: list[str]) -> str:
-    """Return the name in sys.modules for which a search of directories finds path, or ""."""
-    for name in list_import_names(path):
-        is_loaded = inspect.getattr_static(sys.modules.get(name), "__file__", None) == str(path)
-        spec = _find_module(name, directories) if is_loaded else None
-        if spec and spec.origin and os.path.abspath(spec.origin) == os.path.abspath(path):
-            return name
-    return ""
-
-
-def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:
+def find_module(name: str, directories: list[str]) -> ModuleSpec | None:
     """Unlike importlib.util.find_spec, this imports no parent package and ignores sys.modules."""
     package, *parts = name.split(".")
     with suppress(ImportError, ValueError):
@@ -146,16 +115,15 @@ def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:
     return None
 
 
-def parse_module(path: Path) -> ast.Module | None:
+def parse_module(source: Path | bytes) -> ast.Module | None:
     """Return None for an extension module, or for source whose import will report the error."""
     with suppress(SyntaxError, ValueError, OSError, RecursionError):
-        return ast.parse(path.read_bytes())
+        return ast.parse(source.read_bytes() if isinstance(source, Path) else source)
     return None
 
 
-def _list_imports(path: Path, package: str, includes_nested_imports: bool) -> Iterator[str]:
-    list_nodes = ast.walk if includes_nested_imports else ast.iter_child_nodes
-    for node in list_nodes(parse_module(path) or ast.Pass()):
+def _list_imports(path: Path, package: str) -> Iterator[str]:
+    for node in ast.walk(parse_module(path) or ast.Pass()):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
