@@ -1,4 +1,4 @@
-"""The bound of training.energy_budget_wh on what the schedules of a job may spend."""
+"""How a planner aims for training.energy_budget_wh. protocol/energy_meter.py enforces it."""
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
@@ -8,13 +8,27 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 EPOCH_NEED_PREFIX = "the next epoch needs"
 
 
-class EnergyBudgetError(InfeasibleError):
-    """The next epoch does not fit in training.energy_budget_wh."""
+def describe_epoch_need(energy_wh: float) -> str:
+    return f"{EPOCH_NEED_PREFIX} {energy_wh:.4g} Wh"
 
-    need = ""
-    """The end of the message. See describe_exhaustion."""
-    transfer_deadline_s: float | None = None
-    """The deadline of that epoch, if it has transfers. It may fit without them."""
+
+def describe_exhaustion(budget_wh: float, spent_wh: float, need: str) -> str:
+    """Return the reason for ending a job whose budget does not cover need."""
+    subject = f"training.energy_budget_wh = {budget_wh:g}"
+    return f"{subject} is exhausted: {spent_wh:.4g} Wh are spent, and {need}"
+
+
+class EnergyBudgetError(InfeasibleError):
+    """The next action does not fit in training.energy_budget_wh."""
+
+    def __init__(self, budget_wh: float, spent_wh: float, need: str) -> None:
+        super().__init__(budget_wh, spent_wh, need)
+        self.need = need
+        self.transfer_deadline_s: float | None = None
+        """The deadline of the epoch that does not fit, if it has transfers. It may without them."""
+
+    def __str__(self) -> str:
+        return describe_exhaustion(*self.args)
 
 
 def compute_schedule_energy(energy: EnergyModel, schedule: Schedule) -> float:
@@ -22,23 +36,17 @@ def compute_schedule_energy(energy: EnergyModel, schedule: Schedule) -> float:
     return sum_energy_wh(energy.build_loads(schedule.hops, schedule.build_compute_rows()))
 
 
-def describe_exhaustion(budget_wh: float, snapshot: PlannerInput, need: str) -> str:
-    """Return the reason for ending a job whose budget does not cover need."""
-    text = f"training.energy_budget_wh = {budget_wh:g} is exhausted: "
-    text += f"{snapshot.spent_wh - snapshot.reserved_wh:.4g} Wh are spent, "
-    if snapshot.reserved_wh > 0:
-        text += f"{snapshot.reserved_wh:.4g} Wh may have been spent by unreported leases, "
-    return f"{text}and {need}"
+def compute_schedule_charge(energy: EnergyModel, schedule: Schedule) -> float:
+    """Return the most that the satellites may debit for schedule: its actions and allowances."""
+    return compute_schedule_energy(energy, schedule) + float(schedule.build_allowances_wh().sum())
 
 
 def require_budget(
     budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
 ) -> None:
-    """Raise EnergyBudgetError if the job has spent over budget_wh after schedule."""
-    needed_wh = compute_schedule_energy(world.energy, schedule)
+    """Raise EnergyBudgetError if the job may have spent over budget_wh after schedule."""
+    needed_wh = compute_schedule_charge(world.energy, schedule)
     if budget_wh is not None and snapshot.spent_wh + needed_wh > budget_wh:
-        need = f"{EPOCH_NEED_PREFIX} {needed_wh:.4g} Wh"
-        error = EnergyBudgetError(describe_exhaustion(budget_wh, snapshot, need))
-        error.need = need
+        error = EnergyBudgetError(budget_wh, snapshot.spent_wh, describe_epoch_need(needed_wh))
         error.transfer_deadline_s = schedule.deadline_s if len(schedule.transfers) else None
         raise error

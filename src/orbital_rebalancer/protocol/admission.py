@@ -134,6 +134,7 @@ def admit_actions(
                 margin_wh=margin_wh,
                 margin_start_s=header.start_s,
                 compute_end_s=max(compute_ends_s),
+                allowance_loads=previous.allowance_loads if previous.epoch == tag.epoch else [],
             )
             return Debit(account, level_wh, admission, loads)
     return None

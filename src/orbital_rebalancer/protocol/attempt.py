@@ -56,7 +56,10 @@ def build_header(
             earlier_deadline_s=earlier_deadline_s,
         )
     interval_s = schedule.start_s, schedule.deadline_s
-    return PlanHeader(plan_id, base_hash, *interval_s, state.round_count, slot, round_header, lease)
+    allowance_wh = 0.0 if plan.attempt else schedule.allowance_wh
+    return PlanHeader(
+        plan_id, base_hash, *interval_s, state.round_count, slot, round_header, lease, allowance_wh
+    )
 
 
 def publish_plan(

@@ -14,6 +14,7 @@ from orbital_rebalancer.protocol.effects import (
     Effects,
     Record,
 )
+from orbital_rebalancer.protocol.energy_meter import EnergyMeter
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
 from orbital_rebalancer.protocol.orbit.journal import ServiceJournal
@@ -47,6 +48,9 @@ class GroundLog:
         self.stopping = StoppingRule(config.scenario, self.committed)
         self.server = VersionStore(config.model, config.evaluate)
         self.journal = ServiceJournal()
+        budget_wh = config.scenario.training.energy_budget_wh
+        self.meter = None if budget_wh is None else EnergyMeter(config.energy, budget_wh)
+        self._commit_clock_s = config.read_clock_s()
         self.facts: list[FactRecord] = []
         self.entry_count = 0
         self.head: ChainRecord | None = None
@@ -74,6 +78,8 @@ class GroundLog:
         if isinstance(entry.record, Fact):
             self.facts.append(entry.record)
         self.journal.add_entry(entry, payload)
+        if self.meter is not None:
+            self.meter.add_entry(entry)
         if isinstance(entry.record, Commit) and entry.record.leader is not None:
             self.stopping.add_provisional_commit(entry.record)
         for record, digest in self._resolver.add_entry(entry):
@@ -136,11 +142,20 @@ class GroundLog:
         return (budget_wh or math.inf) < (previous_wh or math.inf)
 
     def _append_entry(self, entry: ChainEntry, payload: bytes) -> Effects[None]:
+        if self.meter is not None and (error := self.meter.find_excess(entry.record)):
+            raise error
+        if isinstance(entry.record, Commit):
+            self._commit_clock_s += entry.record.wall_s
         yield AppendEntry(self.entry_count, payload)
         yield Record(Appended(self._term, self.entry_count))
         self.add_entry(entry, payload)
 
+    def measure_epoch_wall_s(self) -> float:
+        """Return the wall-clock time of this term that no Commit.wall_s includes yet."""
+        return max(self._config.read_clock_s() - self._commit_clock_s, 0.0)
+
     def append_record(self, record: LogRecord) -> Effects[None]:
+        """Raise EnergyBudgetError instead, if the budget does not cover the charge of record."""
         payload = encode(record)
         yield from self._append_entry(ChainEntry(record, hashlib.sha256(payload).digest()), payload)
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 
@@ -10,6 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError
 from orbital_rebalancer.planning.leadership import build_idle_schedule
+from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     ConflictError,
@@ -85,7 +87,6 @@ class Leader:
         self._get_first_epoch = get_first_epoch
         self._term = term
         self._inherited_plan_ids: set[bytes] = set()
-        self._commit_clock_s = config.read_clock_s()
         self._log = GroundLog(config, term)
         self._stopping, self.server = self._log.stopping, self._log.server
         self._lookahead: Lookahead | None = None
@@ -235,10 +236,8 @@ class Leader:
                 outcome.list_contributions(),
             )
             model = yield from self.server.apply_round(recipe, update_sum, contributions)
-        previous_s, self._commit_clock_s = self._commit_clock_s, config.read_clock_s()
-        commit = msgspec.structs.replace(
-            commit, model=model, wall_s=self._commit_clock_s - previous_s
-        )
+        wall_s = self._log.measure_epoch_wall_s()
+        commit = msgspec.structs.replace(commit, model=model, wall_s=wall_s)
         commit = msgspec.structs.replace(commit, diverged_count=diverged_count or msgspec.UNSET)
         yield from self._log.append_record(commit)
 
@@ -272,7 +271,8 @@ class Leader:
                 targets=targets & is_reached,
                 planning_wall_s=0.0,
             )
-            yield from self._log.append_record(amendment)
+            with suppress(EnergyBudgetError):  # as at the horizon, the epoch commits without it
+                yield from self._log.append_record(amendment)
 
     def _execute_plan(self, outcome: EpochOutcome, parts: PlanParts | None) -> Effects[None]:
         config, committed = self._config, self.committed

@@ -19,6 +19,7 @@ from orbital_rebalancer.base.ranges import (
 )
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import (
+    Debit,
     Load,
     add_reservation,
     admit_actions,
@@ -28,6 +29,7 @@ from orbital_rebalancer.protocol.admission import (
     get_start_level_wh,
     note_refusal,
 )
+from orbital_rebalancer.protocol.allowance import admit_allowance_load, compute_unused_allowance_wh
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
@@ -125,6 +127,7 @@ class Execution:
     """The waits that remain before a satellite reports."""
 
     plan: PlanMessage
+    debit: Debit
     previous_account: Account | None
     owned: Ranges
     trainable: Ranges
@@ -286,14 +289,26 @@ class SatelliteMachine:
             yield Record(LoadDebited(self.satellite, key, loads))
         return is_saved
 
-    def debit_step(
-        self, key: str, duration_s: float, time_s: float
-    ) -> Effects[tuple[float, float] | None]:
-        """Return when a standby repeats a step: as soon as its processor is free."""
-        account = yield from self.read_account(time_s)
+    def find_step_load(self, key: str, duration_s: float, time_s: float) -> Effects[Load | None]:
+        """Return the load of a standby's step, once its processor is free. None if unaffordable."""
+        account, energy = (yield from self.read_account(time_s)), self._config.energy
         start_s = account.load_starts_s.get(key, max(time_s, account.compute_end_s))
-        load = start_s, start_s + duration_s, self._config.energy.compute_w.item()
-        return load[:2] if (yield from self.debit_loads(key, [load], time_s, load[1])) else None
+        load = start_s, start_s + duration_s, energy.compute_w.item()
+        return load if admit_loads(energy, account, key, [load], time_s) else None
+
+    def debit_allowance(self, execution: Execution, load: Load) -> Effects[bool]:
+        """Durably debit load from the plan's allowance, and return whether it may be drawn.
+
+        The report states the rest as unused, so this must precede it.
+        """
+        plan, debit, energy = execution.plan, execution.debit, self._config.energy
+        assert self._account is not None, "the plan is debited"
+        account = admit_allowance_load(energy, self._account, plan.header, load)
+        if account is None or not (yield from self._save_account(account, load[0])):
+            return False
+        loads = debit.loads + account.allowance_loads
+        yield Record(Debited(self.satellite, *plan.tag[1:], debit.level_wh, debit.admission, loads))
+        return True
 
     def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         is_plan_timeout = isinstance(event, HopTimeout) and event.kind == HopKind.BROADCAST
@@ -458,6 +473,7 @@ class SatelliteMachine:
         child_hops = [hop for hop in inbound if hop.kind == HopKind.REDUCE]
         return Execution(
             plan=plan,
+            debit=debit,
             previous_account=previous_account,
             owned=owned,
             trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,
@@ -587,6 +603,7 @@ class SatelliteMachine:
             reclaimed=reclaimed,
             rival=find_rival(self._account, execution.plan.header.start_s),
             unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
+            unused_allowance_wh=compute_unused_allowance_wh(self._account, execution.plan.header),
         )
 
     def _list_unlisted_copies(

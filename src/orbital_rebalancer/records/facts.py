@@ -64,4 +64,19 @@ class Inventories(Fact, frozen=True, kw_only=True, tag="inventories"):
     """Those that no leader has logged."""
 
 
-FactRecord = Faults | Inventories
+ChargedLoad = tuple[int, float, float, float]
+"""(satellite, start_s, end_s, power_w)"""
+
+
+class Charge(Fact, frozen=True, kw_only=True, tag="charge"):
+    """What satellites are about to debit at time_s for a parcel's hop or a standby's step.
+
+    It replaces any earlier Charge with the same key, which refunds a load that was refused.
+    """
+
+    key: str
+    time_s: float
+    loads: tuple[ChargedLoad, ...]
+
+
+FactRecord = Faults | Inventories | Charge

@@ -182,7 +182,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     failed_links: tuple[tuple[int, int, float], ...]
     """(node, node, mission time until which the planner avoids the link)."""
     wall_s: float = 0.0
-    """Wall-clock time since this leader built its previous commit. Only a statistic."""
+    """Wall-clock time since the previous commit of any leader in this term. Only a statistic."""
     leader: int | None = None
     """The satellite that wrote this entry. Its levels are estimates, and its model is None."""
     round: RoundOutcome | None = None

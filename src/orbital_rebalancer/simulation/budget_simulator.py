@@ -1,23 +1,17 @@
 """A seeded run in orbit under training.energy_budget_wh, which may be extended once."""
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable
-
-from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import (
     Appended,
-    Debited,
     DiskDamaged,
     Elected,
-    HistoryEvent,
     HostStarted,
     HostStopped,
-    LoadDebited,
 )
 from orbital_rebalancer.records.log import Continuation, Finish, Plan
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 from orbital_rebalancer.simulation.orbit_jobs import (
     AMPLE_BUDGET_WH,
     BUDGET_OVERRIDES,
@@ -34,17 +28,6 @@ BUDGET_FAULT_RATES = ORBIT_FAULT_RATES | {
 }
 TARGET_PROBABILITY = 0.3
 """The share of the seeds with a binding budget that reach the target, with surplus rounds."""
-
-
-def sum_debited_wh(events: Iterable[HistoryEvent]) -> float:
-    """Return the energy of all debits. One that a restart has repeated counts once."""
-    debits: dict[object, Counter[tuple[float, float, float]]] = defaultdict(Counter)
-    for event in events:
-        if isinstance(event, Debited | LoadDebited):
-            key = event.key if isinstance(event, LoadDebited) else (event.epoch, event.attempt)
-            debits[event.satellite, key] |= Counter(event.loads)
-    loads = (load for debit in debits.values() for load in debit.elements())
-    return sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / HOUR_S
 
 
 class BudgetSimulation(OrbitSimulation):

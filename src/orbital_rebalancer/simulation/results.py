@@ -15,6 +15,7 @@ from orbital_rebalancer.records.transfers import get_spans
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, BudgetSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
+from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
@@ -68,6 +69,8 @@ def run_seed(seed: int) -> SeedResult:
     simulation, error = _build_simulation(seed), None
     try:
         simulation.run()
+        payloads = (entry.payload for entry in simulation.log.read_entries())
+        assert_meter_covers_debits(simulation.job.world.energy, payloads, simulation.events)
     except Exception:
         error = traceback.format_exc()
     job, log, events = simulation.job, simulation.log, simulation.events

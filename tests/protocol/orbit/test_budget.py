@@ -23,7 +23,7 @@ from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 AMPLE_BUDGET_WH = 1e5
 STATIONS = (4, 5)

@@ -10,7 +10,7 @@ from orbit_support import (
 )
 from protocol.orbit.test_failed_leaders import write_rows
 
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 BUDGET_WH = 10
 

@@ -15,7 +15,7 @@ from orbit_support import (
 
 from orbital_rebalancer.protocol.effects import run_effects
 from orbital_rebalancer.records.log import Commit, Continuation, Finish, Lease
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 PASSES = ["gs0,sat0,0,10,1e8", "gs0,sat0,200,9000,1e8"]
 

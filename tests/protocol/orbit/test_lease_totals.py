@@ -26,8 +26,8 @@ from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import ParcelSent
 from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 BUDGET_WH = 1e4
 STATIONS = (4, 5)

@@ -17,7 +17,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 FAULTS = [build_fault("partition", (0, 1), 15, 9000)]
 FIRST_HORIZON_S, BUDGET_WH = 70, 6

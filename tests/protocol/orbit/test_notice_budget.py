@@ -8,7 +8,7 @@ from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.log import Finish
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 ROUND_WH = 0.062
 SLOW_UPLINK_ROWS = ["gs0,sat0,0,50000,3e3,1e9,0"]

@@ -6,7 +6,7 @@ from protocol.test_final_polling import assert_all_tiles_are_held, run_to_target
 
 from orbital_rebalancer.protocol.orbit.tenure import LeaderOutbox
 from orbital_rebalancer.records.log import Commit, Plan
-from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 SETTINGS = {"training.aggregator": "orbit", "data.tile_bytes": 2e8}
 FAULTS = [build_fault("wipe_disk", (1,), 5, 5)]

@@ -12,6 +12,7 @@ from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import Tick
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.facts import ChargedLoad
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -180,14 +181,25 @@ class DeadlineRequest(msgspec.Struct, frozen=True, tag=True):
     """Wait until the attempt has ended on every satellite. Until then, a resume must repeat it."""
 
 
+class ChargeRequest(msgspec.Struct, frozen=True, tag=True):
+    """Log the load of the step of epoch, which the standby is about to debit."""
+
+    epoch: int
+    load: ChargedLoad
+
+
 class Confirmation(msgspec.Struct, frozen=True, tag=True):
-    """Answers the three requests above. See AttemptConditions."""
+    """Answers the four requests above. See AttemptConditions."""
 
     may_have_started: bool = False
+    elapsed_wall_s: float = 0.0
+    """For an AttemptRequest, the part of Commit.wall_s that has passed."""
 
 
 Call = Poll | Wake | Transmit | Arrival | Acknowledge
-Request = PlanRequest | RouteRequest | JournalRequest | AttemptRequest | DeadlineRequest
+Request = (
+    PlanRequest | RouteRequest | JournalRequest | AttemptRequest | DeadlineRequest | ChargeRequest
+)
 Answer = PlanResult | Routing | Confirmation
 
 CALL_DECODER: msgspec.msgpack.Decoder[Call | Answer] = build_decoder(Call | Answer)

@@ -2,7 +2,7 @@
 
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.chain import ChainEntry, get_author
-from orbital_rebalancer.records.facts import Fact
+from orbital_rebalancer.records.facts import Charge, ChargedLoad, Fact
 from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Lease, Plan, Succession
 
 
@@ -17,6 +17,8 @@ class ServiceJournal:
         """See Wake.entries."""
         self.occupancy = LinkOccupancy()
         self.ground_parts: dict[str, bytes] = {}
+        self.charged_loads: dict[str, tuple[ChargedLoad, ...]] = {}
+        """By Charge.key."""
         self.round_count = 0
         self.leader: int | None = None
         """Both describe the newest entry's fork, for display."""
@@ -39,6 +41,8 @@ class ServiceJournal:
                 self.last_entries[author] = [payload]
         elif isinstance(record, Commit) and author in self.last_entries:
             self.last_entries[author][1:] = [payload]
+        elif isinstance(record, Charge):
+            self.charged_loads[record.key] = record.loads
         elif isinstance(record, Succession):
             self.time_s = record.time_s
         elif isinstance(record, Lease):

@@ -163,9 +163,7 @@ class LeaseManager:
         if not (stop and isinstance(lease, Lease) and lease.reason == RETURN_REASON):
             return None
         if budget_wh and stop[1].startswith(EPOCH_NEED_PREFIX):
-            return stop[0], describe_exhaustion(
-                budget_wh, self._log.committed.build_snapshot(), stop[1]
-            )
+            return stop[0], describe_exhaustion(budget_wh, self._log.committed.spent_wh, stop[1])
         return stop
 
     def build_horizon_stop(self) -> Stop | None:
@@ -656,7 +654,7 @@ class LeaseManager:
             reason = f"the contacts cannot carry {cargo}"
             if routing.routes and (budget_wh := self._training.energy_budget_wh):
                 need = f"carrying {cargo} needs {routing.energy_wh:.4g} Wh"
-                reason = describe_exhaustion(budget_wh, committed.build_snapshot(), need)
+                reason = describe_exhaustion(budget_wh, committed.spent_wh, need)
             state.stop, state.is_returned, state.due_s = (
                 ("infeasible", reason),
                 True,

@@ -299,7 +299,7 @@ class OrbitLeader:
     ) -> Effects[Stop | None]:
         """journaled holds what an interrupted execution of plan has appended."""
         config, replica, tenure, schedule = self._config, self._replica, self._tenure, plan.schedule
-        started_clock_s, notice = config.read_clock_s(), replica.notice
+        notice = replica.notice
         replica.state = state = replace_fields(
             replica.state, accuracies=notice.accuracies, version_rounds=notice.version_rounds
         )
@@ -318,6 +318,7 @@ class OrbitLeader:
         answer: Confirmation = yield AskService(AttemptRequest(payload, *ticks, next_snapshot))
         if answer.may_have_started:
             return None
+        started_clock_s = config.read_clock_s() - answer.elapsed_wall_s
         if journaled:
             yield Record(Rewound(*tag))
         plan_id, base_hash = replica.head_hash, plan.previous_hash

@@ -27,7 +27,9 @@ from orbital_rebalancer.protocol.orbit.bundles import (
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
     Arrival,
+    AskService,
     Call,
+    ChargeRequest,
     Parcel,
     Poll,
     SaveParts,
@@ -440,9 +442,10 @@ class OrbitRole:
         return bundle.notice is None or apply_notice(replica, bundle.notice)
 
     def _debit_step(self, plan: Plan) -> Effects[bool]:
-        interval_s = yield from self._member.debit_step(
-            f"step {plan.epoch}", plan.schedule.step_s, self._courier.time_s
-        )
-        if interval_s is not None:
-            yield Record(StepRepeated(self._member.satellite, plan.epoch, *interval_s))
-        return interval_s is not None
+        member, key, time_s = self._member, f"step {plan.epoch}", self._courier.time_s
+        if (load := (yield from member.find_step_load(key, plan.schedule.step_s, time_s))) is None:
+            return False
+        yield AskService(ChargeRequest(plan.epoch, (member.satellite, *load)))
+        if is_debited := (yield from member.debit_loads(key, [load], time_s, load[1])):
+            yield Record(StepRepeated(member.satellite, plan.epoch, *load[:2]))
+        return is_debited

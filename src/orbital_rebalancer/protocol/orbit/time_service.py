@@ -31,9 +31,11 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.orbit import calls
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Status
+from orbital_rebalancer.protocol.orbit.charge_writer import ChargeWriter
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.link_occupancy import Transmission
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import ChargedLoad
 from orbital_rebalancer.records.log import Delivery, Plan
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -313,18 +315,22 @@ class TimeService:
         yield from self._await_deadline()
         if isinstance(request, calls.DeadlineRequest):
             return calls.Confirmation()
-        entry_count = self._log.entry_count
+        if isinstance(request, calls.ChargeRequest):
+            key = f"step {request.epoch} on {request.load[0]}"
+            yield from ChargeWriter(self._log, key, self._time_s).charge_loads([request.load])
+            return calls.Confirmation()
+        journaled_epoch = self._journal.epoch
         plan, _ = yield from self._log.journal_entry(request.payload)
         if isinstance(request, calls.JournalRequest):
             return calls.Confirmation()
         assert isinstance(plan, Plan)
         conditions = yield from self._log.begin_attempt(Tag(self._term, plan.epoch, 0), plan)
-        if self._log.entry_count == entry_count and conditions.may_have_started:
+        if plan.epoch <= journaled_epoch and conditions.may_have_started:
             return calls.Confirmation(may_have_started=True)
         hops = np.concatenate((plan.schedule.hops, request.reserved_hops))
         yield effects.StartTimeouts(hops, request.ticks, is_led_in_orbit=True)
         self._is_attempt_running = True
-        return calls.Confirmation()
+        return calls.Confirmation(elapsed_wall_s=self._log.measure_epoch_wall_s())
 
     def _run_hop(self, node: int, parcel: Parcel) -> Effects[None]:
         hop = self._transmissions[node, parcel]
@@ -350,6 +356,9 @@ class TimeService:
             has_unknown_status = self._failures.keys() - state.down_satellites
             if node == self._ground and (has_unknown_status or not parcel.is_urgent):
                 yield from self._persist_clock()
+            key = f"{parcel.key} from {node} at {self._time_s}"
+            charges = ChargeWriter(self._log, key, self._time_s)
+            yield from charges.charge_loads(self._list_hop_loads(call))
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
             if status is None:
@@ -366,6 +375,8 @@ class TimeService:
                 and (reply := (yield from self._await_arrival(node, target)))
             ):
                 is_accepted, is_refused = not reply.is_refused, reply.is_refused
+            if not is_sent or (reply and reply.is_refused):
+                yield from charges.refund_loads([target] if is_sent else [node, target])
             is_blocked = not is_complete or state.get_recovery_s(target) > hop.due_s
             if (node, parcel.key) not in self._inherited_parcels:
                 is_blocked |= target in state.find_absent_satellites() and not is_delivered
@@ -375,6 +386,14 @@ class TimeService:
             parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived, checkpoint
         )
         yield from self._call_node(node, acknowledge)
+
+    def _list_hop_loads(self, call: calls.Transmit) -> list[ChargedLoad]:
+        energy, radios = self._config.energy, []
+        if call.source < self._ground:
+            radios.append((call.source, float(energy.transmit_w[call.source])))
+        if call.is_delivered and call.target < self._ground:
+            radios.append((call.target, float(energy.receive_w[call.target])))
+        return [(node, *segment, power_w) for node, power_w in radios for segment in call.segments]
 
     def _persist_clock(self) -> Effects[None]:
         """Append an empty Delivery, so that no later term starts before the current time.
