@@ -41,7 +41,7 @@ def find_stop(
         state.time_s, state.moved_tile_count = number, moved_per_round * number
         model = SimpleNamespace(loss=2.3 + loss_slope * number)
         commit = SimpleNamespace(
-            epoch=number, model=model, silent=silent, reported=~silent, lost=()
+            epoch=number, model=model, silent=silent, reported=~silent, lost=(), leader=None
         )
         commit.find_complete_reports = commit.reported.copy
         state.epoch, state.version_s, commit.get_round = number, number, partial(copy, model)

@@ -1,9 +1,6 @@
 from collections import Counter
 
-import pytest
-
-from orbital_rebalancer.protocol.orbit.budget_ledger import BudgetLedger
-from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
+from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED
 from orbital_rebalancer.simulation.orbit_jobs import BUDGET_OVERRIDES
 from orbital_rebalancer.simulation.results import run_seed
@@ -26,13 +23,6 @@ def test_budget_seeds_pass_and_cover_their_faults():
     assert EXPECTED_COVERAGE - coverage.keys() == set()
 
 
-@pytest.mark.parametrize(
-    ("owner", "name", "replacement", "expected"),
-    [
-        (BudgetLedger, "reserved_wh", 0.0, "exceeds counted_wh"),
-        (OrbitLeader, "_charge_lost_plans", lambda *args, **kwargs: None, "exceeds counted_wh"),
-    ],
-)
-def test_uncounted_energy_fails_a_seed(monkeypatch, owner, name, replacement, expected):
-    monkeypatch.setattr(owner, name, replacement)
-    assert any(expected in (run_seed(seed).error or "") for seed in SEEDS)
+def test_hop_without_a_charge_fails_a_seed(monkeypatch):
+    monkeypatch.setattr(TimeService, "_list_hop_loads", lambda *_: [])
+    assert "exceeds meter.charged_wh" in run_seed(FIRST_BUDGET_SEED).error

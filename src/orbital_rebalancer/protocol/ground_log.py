@@ -22,7 +22,7 @@ from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import Fact, FactRecord
+from orbital_rebalancer.records.facts import Fact, FactRecord, Limits
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import (
     ChainRecord,
@@ -77,6 +77,8 @@ class GroundLog:
         """Take note of the log's next entry."""
         if isinstance(entry.record, Fact):
             self.facts.append(entry.record)
+        if isinstance(entry.record, Limits):
+            self.suspended_finish = None
         self.journal.add_entry(entry, payload)
         if self.meter is not None:
             self.meter.add_entry(entry)

@@ -79,4 +79,18 @@ class Charge(Fact, frozen=True, kw_only=True, tag="charge"):
     loads: tuple[ChargedLoad, ...]
 
 
-FactRecord = Faults | Inventories | Charge
+class StoppingLimits(msgspec.Struct, frozen=True):
+    """The keys of [training] that `resume --set` may change."""
+
+    horizon_s: float
+    stop_on_plateau: bool
+    energy_budget_wh: float | None
+
+
+class Limits(Fact, frozen=True, kw_only=True, tag="limits"):
+    """Replaces the limits of the Genesis. It is the first entry of its term."""
+
+    limits: StoppingLimits
+
+
+FactRecord = Faults | Inventories | Charge | Limits

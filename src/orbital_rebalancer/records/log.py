@@ -27,6 +27,7 @@ from orbital_rebalancer.base.arrays import (
 )
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.facts import FactRecord, Inventories
+from orbital_rebalancer.records.facts import StoppingLimits as StoppingLimits
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
@@ -281,14 +282,6 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True, tag="delivery"):
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]
-
-
-class StoppingLimits(msgspec.Struct, frozen=True):
-    """The keys of [training] that `resume --set` may change."""
-
-    horizon_s: float
-    stop_on_plateau: bool
-    energy_budget_wh: float | None
 
 
 def get_stopping_limits(training: TrainingSettings) -> StoppingLimits:

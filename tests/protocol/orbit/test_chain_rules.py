@@ -18,11 +18,11 @@ from orbit_support import (
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import admission, committed_state, satellite
 from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.energy_meter import EnergyMeter
 from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import lease_manager
 from orbital_rebalancer.protocol.orbit.bundles import LEASE_ORBIT_COUNT, Heartbeat, Report
 from orbital_rebalancer.protocol.orbit.courier import Courier
-from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
 from orbital_rebalancer.records.log import Commit, Delivery, Finish, Lease, Plan, Succession
 
@@ -209,33 +209,9 @@ def test_leader_stops_when_its_lease_expires(tmp_path, monkeypatch):
     assert has_plan_after_expiry()
 
 
-@pytest.fixture(scope="module")
-def budget_job(tmp_path_factory):
-    settings = {"training.energy_budget_wh": 2, "training.horizon_s": 400}
-    return build_mesh_job(tmp_path_factory.mktemp("budget"), **settings)
-
-
-def test_budget_of_an_unreachable_leader_is_not_granted_again(budget_job, monkeypatch):
+def test_meter_stops_two_forks_at_the_budget(tmp_path, monkeypatch):
+    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2, "training.horizon_s": 400})
     faults = [build_fault("partition", (0, 1), 15, 400)]
-    cluster = run_job(budget_job, faults)
-    assert "unreported leases" in list_records(cluster, Finish)[0].reason
-    assert get_violation_codes(cluster) == set()
-
-    @wrap_function(monkeypatch, LeaseManager, "_end_lease")
-    def release_the_reservation(original, self):
-        self._ledger.cancel_lease(self._state.number)
-        yield from self._save_state()
-        yield from original(self)
-
-    cluster = run_job(budget_job, faults)
-    assert len(list_records(cluster, Lease)) > 2
-    assert "budget-exceeded" in get_violation_codes(cluster)
-
-
-def test_budget_allows_no_second_fork(budget_job, monkeypatch):
-    faults = [build_fault("partition", (0, 1), 15, 400)]
-    cluster = run_job(budget_job, faults, standbys=(2,))
-    assert get_violation_codes(cluster) == set()
 
     @wrap_function(monkeypatch, OrbitLeader, "_plan_epoch")
     def keep_the_standby(original, self, epoch):
@@ -244,4 +220,10 @@ def test_budget_allows_no_second_fork(budget_job, monkeypatch):
             return replace(plan, schedule=replace(plan.schedule, standbys=(2,)))
         return plan
 
-    assert "budget-exceeded" in get_violation_codes(run_job(budget_job, faults, standbys=(2,)))
+    cluster = run_job(job, faults, standbys=(2,))
+    assert "takeover" in list_causes(cluster)
+    assert "energy_budget_wh = 2 is exhausted" in list_records(cluster, Finish)[0].reason
+    assert get_violation_codes(cluster) == set()
+
+    monkeypatch.setattr(EnergyMeter, "find_excess", lambda *_: None)
+    assert "budget-exceeded" in get_violation_codes(run_job(job, faults, standbys=(2,)))

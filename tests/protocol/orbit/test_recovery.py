@@ -302,7 +302,7 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
     run_until(cluster, lambda: cluster.leader.committed.lease == 2)
     cluster.restart_job()
     run_until(cluster)
-    assert "unreported leases" in list_records(cluster, Finish)[0].reason
+    assert "is exhausted" in list_records(cluster, Finish)[0].reason
     assert get_violation_codes(cluster) == set()
     reference = run_job(job, [build_fault("partition", (0, 1), 15, 400)])
     leases, expected_leases = (

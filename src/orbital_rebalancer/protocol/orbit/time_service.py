@@ -319,13 +319,14 @@ class TimeService:
             key = f"step {request.epoch} on {request.load[0]}"
             yield from ChargeWriter(self._log, key, self._time_s).charge_loads([request.load])
             return calls.Confirmation()
-        journaled_epoch = self._journal.epoch
+        entry_count = self._log.entry_count
         plan, _ = yield from self._log.journal_entry(request.payload)
         if isinstance(request, calls.JournalRequest):
             return calls.Confirmation()
         assert isinstance(plan, Plan)
+        is_repeated = self._log.entry_count == entry_count
         conditions = yield from self._log.begin_attempt(Tag(self._term, plan.epoch, 0), plan)
-        if plan.epoch <= journaled_epoch and conditions.may_have_started:
+        if is_repeated and conditions.may_have_started:
             return calls.Confirmation(may_have_started=True)
         hops = np.concatenate((plan.schedule.hops, request.reserved_hops))
         yield effects.StartTimeouts(hops, request.ticks, is_led_in_orbit=True)
