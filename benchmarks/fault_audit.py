@@ -32,6 +32,7 @@ from fault_files import (
 )
 
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import (
     Checkpoint,
     Commit,
@@ -111,6 +112,8 @@ class Audit:
         """Record an entry that the log has confirmed."""
         record, digest = decode_log_record(payload), hashlib.sha256(payload).digest()
         self.payloads.append(payload)
+        if isinstance(record, Fact):
+            return
         if isinstance(record, Genesis):
             counts, self._record_byte_count = record.initial_counts, record.record_byte_count
             satellites = np.tile(np.arange(len(counts), dtype=np.int16), counts.shape[1])

@@ -32,7 +32,7 @@ from fault_runs import check_run, parse_case_arguments, read_last_message
 from fault_storage import add_bad_sector, enable_read_faults, interrupt_reads, truncate_journal
 
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import Finish, decode_log_record
+from orbital_rebalancer.records.log import decode_log_record, find_finish
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -182,7 +182,7 @@ def corrupt_newest_segment(job: Job, store: Path) -> bool:
         return False
     held = set(job.audit.read_store(store).tolist())
     job.follow_log()
-    if isinstance(decode_log_record(job.audit.payloads[-1]), Finish):
+    if find_finish(reversed(job.audit.payloads)):
         return False  # the run may already have verified this store
     path.write_bytes(bytes([data[0] ^ 0xFF]) + data[1:])
     if not (destroyed := held.difference(job.audit.read_store(store).tolist())):
@@ -217,7 +217,7 @@ def corrupt_tile(job: Job, store: Path, tile_id: int) -> None:
     """Damage each record of tile_id in store, without changing any other tile."""
     size = decode_log_record(job.audit.payloads[0]).record_byte_count
     job.follow_log()
-    if isinstance(decode_log_record(job.audit.payloads[-1]), Finish):
+    if find_finish(reversed(job.audit.payloads)):
         return  # the run may already have verified this store
     for path in store.glob("segment-*.tiles"):
         words = read_records(path, size).copy()

@@ -15,9 +15,12 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import inventory
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import AnyEvent, read_events
+from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import TilesRemoved
+from orbital_rebalancer.runs.history_facts import collect_inventories
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
@@ -25,6 +28,7 @@ from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
+from orbital_rebalancer.storage.sqlite_log import SqliteLog
 
 
 @pytest.fixture
@@ -210,16 +214,19 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
             journal.recover()
             journal.append(TilesRemoved([(0, 2**40)]), must_sync=True)
     genesis = run.records[0]
+    last_plan = [record for record in run.records if isinstance(record, Plan)][-1]
     inventory.write_inventory(
-        directory, 1, range(8, 16), genesis.initial_counts, genesis.record_byte_count
+        directory, 1, range(8, 16), genesis.initial_counts, genesis.record_byte_count, last_plan
     )
+    with closing(SqliteLog(directory.commit_log)) as log:
+        payload = encode(collect_inventories(directory, genesis.node_names, last_plan))
+        log.append(log.get_leadership().term, log.get_length(), payload)
     for satellite in range(8, 16):
         shutil.rmtree(directory.get_satellite_directory(satellite))
     summary = json.loads(directory.summary.read_text())
     current_summary = summarize_log(LogReader(directory)).build_summary()  # with that inventory
-    summary |= {
-        key: current_summary[key] for key in ("missing_tile_counts", "recoverable_tile_count")
-    }
+    keys = "missing_tile_counts", "recoverable_tile_count", "unscheduled_fault_count"
+    summary |= {key: current_summary[key] for key in keys}
     directory.summary.write_text(json.dumps(summary))
     result = check_run(directory.root)
     assert get_codes(result) == ({"final-store-incomplete"} if change == "removal" else set())

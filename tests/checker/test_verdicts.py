@@ -19,6 +19,7 @@ from orbital_rebalancer.records.history import (
     Deleted,
     DiskDamaged,
     EpochStarted,
+    FaultInjected,
     HostStopped,
     HostZeroSeen,
     Recovered,
@@ -95,7 +96,9 @@ def test_empty_log_is_a_violation_only_after_the_run_began(directory, witness, h
         ("silenced_count", -1),
         ("amendment_count", 1),
         ("unscheduled_fault_count", -1),
+        ("unscheduled_fault_count", 1),
         ("recoverable_tile_count", 1),
+        ("unverified_tile_count", 1),
         ("abandoned_round_count", 1),
         ("restoration_s", 1),
     ],
@@ -249,3 +252,21 @@ def test_deletion_after_a_lost_history_file_is_unverified(
     result = run.check()
     assert get_codes(result) == violation_codes
     assert result.unverified.get("deleted-owned-tile", 0) == unverified_count
+
+
+@pytest.mark.parametrize(
+    "event",
+    [UnscheduledFault("sat0", "was killed"), FaultInjected("x", "crash", (0,), False, 1, 1)],
+)
+def test_recorded_fault_that_the_log_lacks_fails(directory, event):
+    (path,) = directory.history.glob("*.jsonl")
+    *lines, last_line = path.read_bytes().splitlines()
+    path.write_bytes(b"\n".join([*lines, msgspec.json.encode(event), last_line, b""]))
+    assert get_codes(check_run(directory.root)) == {"fault-mismatch"}
+
+
+def test_logged_fault_that_no_host_recorded_fails(directory):
+    (path,) = directory.history.glob("*.jsonl")
+    lines = path.read_bytes().splitlines(keepends=True)
+    path.write_bytes(b"".join(line for line in lines if b'"FaultInjected"' not in line))
+    assert get_codes(check_run(directory.root)) == {"fault-mismatch"}

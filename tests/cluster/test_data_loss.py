@@ -8,6 +8,9 @@ from cli_runner import wait_until
 from cluster_support import HOST_COUNT, SATELLITE_COUNT
 
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runs.outputs import read_json
 
 
@@ -88,7 +91,26 @@ def test_tiles_of_a_destroyed_host_are_missing_although_it_was_out_of_reach(
     launchers[1].wait()
     assert (summary["silent_satellites"], summary["violations"]) == ([], [])
     assert summary["missing_tile_counts"] == dict.fromkeys(["sat6", "sat7", "sat8"], 600)
+    assert summary["unverified_tile_count"] == 1800
     resumed = [resume_host(launcher.directory) for launcher in launchers[:2]]
     resumed.append(start_host(2, settings))
     summary = resumed[0].wait()
     assert (summary["missing_tile_counts"], summary["restored_tile_count"]) == ({}, 1800)
+
+
+def test_host_0_that_returns_after_the_end_counts_the_light_time_of_all_hops(start_host):
+    settings = {"cluster.standby_count": 2, "training.tiles_per_s": 0.4}
+    settings |= {"training.horizon_s": 4000, "training.target_accuracy": 0.99}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[0].stop(signal.SIGKILL)
+    directory = RunDirectory(launchers[0].directory)
+    known_byte_count = directory.contacts.stat().st_size
+    for launcher in launchers:
+        launcher.release()
+    for launcher in launchers[1:]:
+        launcher.wait()
+    start_host(0, settings).wait(exit_status=3)
+    assert directory.contacts.stat().st_size > known_byte_count
+    expected = summarize_log(LogReader(directory)).build_summary()
+    assert read_json(directory.summary)["link_s"] == expected["link_s"]

@@ -6,7 +6,8 @@ import pytest
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import read_injected_faults
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 
 SCENARIO = """
 constellation.contacts = "contacts.csv"
@@ -51,16 +52,17 @@ def test_stale_disk_of_the_leader_has_the_stated_age(tmp_path, kind):
     assert not list((tmp_path / "leader/run/injector").glob("role-*"))
 
 
-@pytest.mark.parametrize(
-    ("duration_s", "expected_targets", "expected_end_s"), [(100, (), 500), (520, (0,), 530)]
-)
-def test_fault_before_the_first_lease_keeps_its_interval(
-    tmp_path, duration_s, expected_targets, expected_end_s
-):
+@pytest.mark.parametrize(("duration_s", "role_intervals"), [(100, []), (520, [((0,), 500, 530)])])
+def test_fault_before_the_first_lease_keeps_its_interval(tmp_path, duration_s, role_intervals):
     run_job(tmp_path, [f"10,crash,leader;sat3,{duration_s}"], 600, [(500, 50000)])
-    faults = read_injected_faults(RunDirectory(tmp_path / "run"))
+    summarize_log(reader := LogReader(RunDirectory(tmp_path / "run")))
+    faults = reader.facts.faults.list_struck_faults()
     intervals = [(f.targets, round(f.time_s), round(f.time_s + f.duration_s)) for f in faults]
-    assert intervals == [((3,), 10, 10 + duration_s), (expected_targets, 500, expected_end_s)]
+    assert intervals == [((3,), 10, 10 + duration_s), *role_intervals]
+
+
+def test_fault_that_strikes_no_node_is_not_counted(tmp_path):
+    assert run_job(tmp_path, ["20,crash,leader,5"], 600, [(500, 50000)])["fault_count"] == 0
 
 
 def test_outage_after_a_pause_in_the_same_epoch_is_charged(tmp_path):

@@ -21,6 +21,7 @@ from orbital_rebalancer.scenario.faults import Fault
 @pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk", "wipe_disk"])
 def test_disk_fault_applies_to_a_deleted_directory(tmp_path, kind):
     job = mock.Mock(faults=[Fault(5.0, kind, (0,), False, 1.0)], list_intact_tiles=None)
+    job.initial_ranges, job.dataset.spec.record_byte_count = [[(0, 4)]], 200
     directory, path = RunDirectory(tmp_path), tmp_path / "history.jsonl"
     host = Host(job, mock.Mock(), ClusterTopology(1, 1, 1, 0), directory, path, mock.Mock())
     with contextlib.closing(HistoryWriter(path)) as history:

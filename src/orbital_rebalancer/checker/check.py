@@ -154,7 +154,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         directory, satellites, genesis.initial_counts, genesis.record_byte_count, ownership.owned
     ) as await_inventory:
         replay = Replay(scenario, world, contacts, log, ownership, history, findings)
-        inventory = read_inventories(directory)
+        inventory = read_inventories(directory, log.last_plan)
         recoveries = inventory.list_recoveries()
         inventory.merge_inventory(await_inventory())
     worker_count = history.event_count // EVENTS_PER_WORKER

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.checker.chain import (
     TIME_TOLERANCE_S,
     ChainState,
@@ -92,6 +93,9 @@ class LogReplay:
         self.finish: Finish | None = None
         self.facts: dict[int, FactRecord] = {}
         """By entry index."""
+        self.last_plan: Plan | None = None
+        self.final_stores: dict[int, Ranges] | None = None
+        """By satellite, the intact tiles in the Inventories entries after last_plan, if any."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
         self.time_s = 0.0
@@ -218,6 +222,12 @@ class LogReplay:
     def add_fact(self, fact: FactRecord, term: int) -> None:
         """Take note of the next entry, which belongs to no chain."""
         self.facts[len(self.entry_terms)] = fact
+        if isinstance(fact, Inventories):
+            stores = self.final_stores = self.final_stores or {}
+            for host in fact.hosts:
+                stores |= {satellite: [] for satellite in host.satellites}
+                for satellite, first, stop in host.intact.tolist():
+                    stores.setdefault(satellite, []).append((first, stop))
         self.entry_epochs.append(self.head.open_epoch or len(self.epochs) + 1)
         self.entry_terms.append(term)
 
@@ -272,6 +282,7 @@ class LogReplay:
             self.ground_epoch_count += self.first_lease is None
         plan = replace(plan, schedule=replace(schedule, planner_state=b""))
         self.epochs[-1].plans.append(plan)
+        self.last_plan, self.final_stores = plan, None
         logged = LoggedPlan(plan, len(self.plans), len(self.entry_terms))
         self.plans[plan.epoch, plan.attempt] = logged
         return dataclasses.replace(

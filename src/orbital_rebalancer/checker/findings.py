@@ -27,7 +27,7 @@ _CODES = {
     "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
     "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap "
     "wrong-training-charge",
-    "records": "history-malformed history-incomplete unlogged-plan summary-mismatch",
+    "records": "history-malformed history-incomplete unlogged-plan summary-mismatch fault-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}
 """The promise of each violation code. docs/checker.md defines the codes."""

@@ -159,6 +159,7 @@ class History:
                 self._attempt_rows.append((index, *tag, epoch))
                 epoch_marks.append((index, epoch))
             elif isinstance(event, FaultInjected):
+                self._events_by_type[FaultInjected].append(event)
                 self.fault_ids[start.host_index].add(event.fault_id)
                 if event.kind in ("partition", "link_drop"):
                     self.link_faults.append(LinkFault(event, index, self.event_count))

@@ -10,12 +10,12 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.ownership import list_initial_ranges
-from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.checker.stores import DamageEvidence, DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.history import HostStarted, Recovered, read_events
+from orbital_rebalancer.records.history import Recovered
+from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.records.upgrade import require_known_version
@@ -34,6 +34,8 @@ class Inventory(msgspec.Struct, frozen=True):
     format_version: int
     stores: Stores
     evidence: dict[int, DamageEvidence] = {}
+    plan_key: tuple[int, int] | None = None
+    """The get_plan_key of the log's last plan. The next plan voids the inventory."""
 
     def list_recoveries(self) -> list[Recovered]:
         """Return what each store would have recorded on a restart at the end of the run."""
@@ -97,33 +99,40 @@ def write_inventory(
     satellites: range,
     initial_counts: IntArray,
     record_byte_count: int,
+    last_plan: Plan | None,
 ) -> None:
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
     with start_verification(
         directory, satellites, initial_counts, record_byte_count, None
     ) as await_inventory:
-        inventory = await_inventory()
+        inventory = msgspec.structs.replace(await_inventory(), plan_key=get_plan_key(last_plan))
     with replace_file(directory.get_inventory_path(host_index)) as temporary_path:
         temporary_path.write_bytes(msgspec.json.encode(inventory))
 
 
-def read_inventories(directory: RunDirectory) -> Inventory:
-    """Merge the hosts' inventories, without those copied only in part."""
-    merged = Inventory(FORMAT_VERSION, {})
+def get_plan_key(plan: Plan | None) -> tuple[int, int] | None:
+    """Return (epoch, attempt). Up to format 7, a start deleted the inventories instead."""
+    return (plan.epoch, plan.attempt) if plan and plan.format_version >= 8 else None
+
+
+def read_host_inventories(directory: RunDirectory, last_plan: Plan | None) -> dict[int, Inventory]:
+    """Return by host the inventories that follow last_plan, without those copied only in part."""
+    inventories = {}
     for path in sorted(directory.history.glob("host-*.inventory.json")):
         try:
             inventory = msgspec.json.decode(path.read_bytes(), type=Inventory)
         except msgspec.DecodeError:
             continue
         require_known_version(inventory.format_version, path)
+        index = path.name.removeprefix("host-").removesuffix(".inventory.json")
+        if index.isdecimal() and inventory.plan_key == get_plan_key(last_plan):
+            inventories[int(index)] = inventory
+    return inventories
+
+
+def read_inventories(directory: RunDirectory, last_plan: Plan | None) -> Inventory:
+    """Merge the results of read_host_inventories."""
+    merged = Inventory(FORMAT_VERSION, {})
+    for inventory in read_host_inventories(directory, last_plan).values():
         merged.merge_inventory(inventory)
     return merged
-
-
-def list_uninventoried_satellites(directory: RunDirectory, satellite_count: int) -> list[int]:
-    """Return the satellites of the other hosts whose inventory never reached host 0."""
-    for path, host_index in list_history_files(directory).items():
-        if host_index == 0 and isinstance(start := next(read_events(path), None), HostStarted):
-            remote_satellites = set(range(start.stop_satellite, satellite_count))
-            return sorted(remote_satellites - read_inventories(directory).stores.keys())
-    return []

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.facts import Inventories
 from orbital_rebalancer.records.history import Appended, Elected, Published
 
 
@@ -50,9 +51,11 @@ def check_leadership(
             is_in_gap = history.has_gap_between(event.epoch - 1, event.epoch)
             findings.add_missing_evidence("published-before-durable", message, is_in_gap)
 
-    for term, epoch in dict(
-        zip(log.entry_terms[::-1], log.entry_epochs[::-1], strict=True)
-    ).items():
+    first_epochs: dict[int, int] = {}
+    for index, (term, epoch) in enumerate(zip(log.entry_terms, log.entry_epochs, strict=True)):
+        if not isinstance(log.facts.get(index), Inventories):  # Host 0 appends it in any term.
+            first_epochs.setdefault(term, epoch)
+    for term, epoch in first_epochs.items():
         if term not in durable_counts:
             message = f"epoch {epoch}: term {term} wrote to the log, but recorded nothing"
             findings.add_missing_evidence(

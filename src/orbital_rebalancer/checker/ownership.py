@@ -8,7 +8,7 @@ from orbital_rebalancer.base.arrays import IntArray, Ranges
 from orbital_rebalancer.checker.chain import EpochTree
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.tile_set import TileSet, format_tiles
+from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, format_tiles
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.transfers import ROW_BITS
 
@@ -155,6 +155,10 @@ class Ownership:
             owned = tiles.seek_commit(epoch).find_present(ranges)
             missing += tiles.missing.find_present(owned)
         return sorted(missing)
+
+    def count_held_tiles(self, satellite: int) -> int:
+        """Count the tiles that satellite finally owns, and has not reported lost."""
+        return count_tiles(self.missing[satellite].find_absent(self.owned[satellite].list_ranges()))
 
     def list_missing_tiles(self, satellite: int, intact: Ranges | None) -> Ranges:
         """Return the tiles that satellite finally owns, and has reported lost or lacks in intact.

@@ -179,7 +179,9 @@ class Replay:
         return findings, merge_summaries(summaries)
 
     def _count_uninventoried_tiles(self, satellite: int, findings: Findings) -> None:
-        owned = self._ownership.owned[satellite].list_ranges()
-        missing = self._ownership.list_missing_tiles(satellite, None)
+        """Count a store that only the log describes, or nothing."""
+        logged = (self._log.final_stores or {}).get(satellite)
+        missing = self._ownership.list_missing_tiles(satellite, logged)
         findings.counts["missing_tile_count"] += count_tiles(missing)
-        findings.counts["unverified_tile_count"] += count_tiles(owned) - count_tiles(missing)
+        if logged is None:
+            findings.counts["unverified_tile_count"] += self._ownership.count_held_tiles(satellite)

@@ -1,13 +1,23 @@
 """Compares the missing tiles and silent satellites of summary.json with the records."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.summary import has_earlier_format
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles
 from orbital_rebalancer.records.history import Recovered
+
+
+def _check_logged_stores(
+    logged: dict[int, Ranges], found: dict[int, Ranges], names: Sequence[str], findings: Findings
+) -> None:
+    for satellite in sorted(logged.keys() & found.keys()):
+        if TileSet(logged[satellite]).list_ranges() != TileSet(found[satellite]).list_ranges():
+            message = f"the log has other intact tiles of {names[satellite]} than its inventory"
+            findings.add_violation("summary-mismatch", message)
 
 
 def check_stated_losses(
@@ -25,10 +35,17 @@ def check_stated_losses(
     expected: dict[str, object] = {
         "silent_satellites": [names[key] for key in satellites if commit and commit.silent[key]]
     }
-    intact = {inventory.satellite: inventory.ranges for inventory in inventories}
+    found = {inventory.satellite: inventory.ranges for inventory in inventories}
+    intact = found if log.final_stores is None else log.final_stores
+    if log.final_stores is not None:
+        _check_logged_stores(log.final_stores, found, names, findings)
+        unverified = (satellite for satellite in satellites if satellite not in intact)
+        expected["unverified_tile_count"] = sum(map(ownership.count_held_tiles, unverified))
+    elif summary.get("format_version") != 7:
+        findings.add_violation("summary-mismatch", "the log lacks the inventories of summary.json")
     if intact.keys() >= set(local_satellites):  # a launch deletes the inventory of its host
         present = dict(intact)
-        if summary.get("format_version") == 7 and commit:  # It trusted every last report.
+        if log.final_stores is None and commit:  # Format 7 trusted every last report.
             for node in (node for node in satellites if not commit.silent[node]):
                 present.setdefault(node, ownership.owned[node].list_ranges())
         missing = {

@@ -12,10 +12,15 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
+from orbital_rebalancer.checker.fault_counts import (
+    bound_recorded_faults,
+    check_logged_faults,
+    count_logged_faults,
+)
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
-from orbital_rebalancer.records.history import UnscheduledFault
+from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
@@ -64,12 +69,10 @@ def _count_tile_hops(log: LogReplay, states: list[ChainState]) -> float:
 
 def _bound_fault_counts(
     log: LogReplay,
-    history: History,
     states: list[ChainState],
-    has_faults: bool,
     counts_only_suspects: bool = False,
 ) -> dict[str, tuple[float, float]]:
-    """Return the closed interval in which each count of faults and their effects must lie."""
+    """Return the closed interval in which each count of the faults' effects must lie."""
     min_missed_count = max_missed_count = failed_count = silenced_count = amendment_count = 0
     suspects, silent, has_lost = np.zeros((3, log.satellite_count), bool)
     initial_counts = log.genesis.initial_counts.sum(axis=1)
@@ -104,16 +107,11 @@ def _bound_fault_counts(
             if source < log.satellite_count:
                 owned_counts[source] -= size
                 owned_counts[target] += size
-    fault_count = len(set().union(*history.fault_ids.values())) if has_faults else 0
-    is_complete = all(file.is_stopped for file in history.hosts.get(0, ()))
     return {
         "missed_update_count": (min_missed_count, max_missed_count),
         "failed_round_count": (failed_count, failed_count),
         "silenced_count": (silenced_count, silenced_count),
         "amendment_count": (amendment_count, amendment_count),
-        "fault_count": (fault_count, fault_count if is_complete else math.inf),
-        # The summary also counts damaged stores.
-        "unscheduled_fault_count": (len(history.list_events(UnscheduledFault)), math.inf),
     }
 
 
@@ -341,13 +339,17 @@ def check_summary(
                 ("restoration_energy_wh", epoch.commit.energy_wh),
             ):
                 expected[key] = expected.get(key, 0.0) + value
-    has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
-    bounds = _bound_fault_counts(log, history, states, has_faults)
+    bounds = _bound_fault_counts(log, states)
+    if summary.get("format_version") in range(FIRST_FACT_FORMAT_VERSION):
+        bounds |= bound_recorded_faults(history)
+    else:
+        bounds |= count_logged_faults(log)
+        check_logged_faults(log, history, findings)
     if _has_earlier_rules(summary, log):  # These may omit the cut-off satellites.
         # They also count only the faults that host 0 recorded.
-        bounds["fault_count"] = has_faults * len(history.fault_ids[0]), bounds["fault_count"][1]
+        bounds["fault_count"] = len(history.fault_ids[0]), bounds["fault_count"][1]
         key = "missed_update_count"
-        minimum, maximum = _bound_fault_counts(log, history, states, has_faults, True)[key]
+        minimum, maximum = _bound_fault_counts(log, states, True)[key]
         if isinstance(actual := summary.get(key), int) and minimum <= actual <= maximum:
             bounds[key] = minimum, maximum
     bounds["restored_tile_count"] = restored_count, _count_moves(log, log.head.list_ancestors())[2]

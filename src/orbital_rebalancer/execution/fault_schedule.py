@@ -48,6 +48,8 @@ class FaultCheckpoint(msgspec.Struct, frozen=True):
     """Those that had not ended when the last epoch started."""
     dead: frozenset[int] = frozenset()
     """The satellites that had no process after the last boundary."""
+    applied: frozenset[tuple[str, int]] = frozenset()
+    """(fault id, satellite) of what was applied at an end of the job, ahead of its boundary."""
 
 
 def _get_activation_s(fault: Fault) -> float:
@@ -139,6 +141,7 @@ class FaultSchedule:
                 if fault.end_s >= self._epoch_start_s
                 or (is_led_by_ground and not _has_ended(fault, charged_until_s))
             },
+            applied=self.checkpoint.applied,
         )
         snapshots = self._pop_role_snapshots(reached_s, deadline_s) + [
             (key, satellite)
@@ -175,7 +178,10 @@ class FaultSchedule:
             or fault.end_s > self._epoch_start_s
             or self._is_leader_fault(key)
         }
+        applied = self.checkpoint.applied
         return boundary._replace(
+            snapshots=[snapshot for snapshot in snapshots if snapshot not in applied],
+            fired=[item for item in boundary.fired if (item[0], item[2]) not in applied],
             paused=boundary.paused - boundary.dead,
             leader_fault=leader_fault,
             outage_s=sum(self._outages_s.get(epoch, {}).values(), 0.0),
@@ -235,7 +241,7 @@ class FaultSchedule:
         return [target for target in fault.targets if target in self._satellites]
 
     def _begin_fault(self, key: str, fault: Fault, boundary: Boundary) -> None:
-        if key not in self._begun_ids:
+        if key not in self._begun_ids and (fault.targets or fault.includes_coordinator):
             self._begun_ids.add(key)
             targets = (fault.targets, fault.includes_coordinator)
             interval = (fault.time_s, fault.duration_s)

@@ -23,6 +23,7 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
 )
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.store import Account, TransferBuffer
@@ -270,6 +271,8 @@ class AttemptConditions(msgspec.Struct, frozen=True):
     """Coordinator outage to charge to this epoch."""
     may_have_started: bool
     """Whether a host that is still running may have begun this plan under an earlier term."""
+    faults: FaultSet = msgspec.field(default_factory=FaultSet)
+    """All that the hosts have reported, for the log. No decision of the leader depends on them."""
 
 
 class StartTimeouts(Effect, frozen=True):

@@ -225,6 +225,16 @@ class DiskDamaged(SatelliteEvent, frozen=True):
     """A fault damaged the satellite's directory, or the satellite found it gone or replaced."""
 
     kind: str
+    intact_ranges: Ranges | None = None
+    """Of a scheduled fault that may leave tiles: those that a restart would have found before."""
+
+
+class FaultApplied(HistoryEvent, frozen=True):
+    """The damage of a scheduled fault is complete. A restart would now find intact_ranges."""
+
+    fault_id: str
+    satellite: int
+    intact_ranges: Ranges
 
 
 class FileDamaged(SatelliteEvent, frozen=True):
@@ -337,6 +347,7 @@ AnyEvent = (
     | Published
     | Rewound
     | FaultInjected
+    | FaultApplied
     | UnscheduledFault
     | HostStarted
     | HostZeroSeen

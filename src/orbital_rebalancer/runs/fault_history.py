@@ -1,43 +1,33 @@
 """The faults and the unplanned traffic and loads in a run's history."""
 
-import contextlib
-import mmap
-import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
-from typing import Any, Literal, TypeAlias
+from typing import Any, TypeAlias
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
-from orbital_rebalancer.checker.inventory import read_inventories
 from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
 from orbital_rebalancer.checker.run_files import find_last_event, list_history_files
 from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
 from orbital_rebalancer.records.history import (
-    EVENT_DECODER,
     Appended,
     Debited,
     DiskDamaged,
     Elected,
     EpochStarted,
     FaultInjected,
-    FileDamaged,
     HistoryEvent,
-    HostStarted,
-    HostZeroSeen,
     LoadDebited,
     ParcelSent,
     Recovered,
     Stored,
-    UnscheduledFault,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS
+from orbital_rebalancer.runtime.history_scanner import find_events
 
 Debits: TypeAlias = dict[tuple[int, str | tuple[int, int]], list[tuple[float, float, float]]]
 """Loads by satellite and either LoadDebited.key or (epoch, attempt)."""
@@ -47,16 +37,9 @@ def _find_events(
     directory: RunDirectory, file_pattern: str, *types: type[HistoryEvent]
 ) -> Iterator[Any]:
     """Yield the events of these types, without decoding the others."""
-    names = "|".join(event_type.__name__ for event_type in types)
-    line_pattern = re.compile(rf'\{{"event":"(?:{names})".*'.encode())
     for path in list_history_files(directory):
-        if not path.match(file_pattern) or path.stat().st_size == 0:
-            continue
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
-            lines = line_pattern.findall(data)
-        for line in lines:
-            with contextlib.suppress(msgspec.DecodeError):  # a partial line
-                yield EVENT_DECODER.decode(line)
+        if path.match(file_pattern):
+            yield from find_events(path, types)[0]
 
 
 def find_last_appends(directory: RunDirectory) -> dict[Path, Appended]:
@@ -159,68 +142,3 @@ def read_parcel_hops(directory: RunDirectory) -> RecordArray:
         for start_s, end_s in parcel.segments:
             rows.add((*link, start_s, end_s, parcel.bits * (end_s - start_s) / duration_s))
     return np.sort(np.array(list(rows), HOP), order="start_s")
-
-
-class _DamageAttribution:
-    """Finds the satellites whose stores show damage that no scheduled fault explains.
-
-    A fault explains all damage until the attempt after the recovery that follows its discovery.
-    It also explains bad tiles and files later on, since no recovery repairs the initial segment.
-    """
-
-    def __init__(self) -> None:
-        self.unscheduled: set[int] = set()
-        self._stages: dict[int, Literal["injected", "discovered", "recovered"]] = {}
-        self._targets: set[int] = set()
-        self._journal_byte_counts: dict[int, int] = {}
-
-    def add_event(self, event: HistoryEvent) -> None:
-        match event:
-            case EpochStarted():
-                self._stages = {
-                    key: stage for key, stage in self._stages.items() if stage != "recovered"
-                }
-            case DiskDamaged() if event.kind in (*DISK_FAULT_KINDS, "rewound"):
-                self._stages[event.satellite] = "injected"
-                self._targets.add(event.satellite)
-            case FileDamaged(error=str()):
-                self.unscheduled.add(event.satellite)
-            case DiskDamaged(kind="replaced"):
-                self._add_damage(event.satellite, is_corruption=False)
-            case DiskDamaged() | FileDamaged() | Recovered(has_bad_tiles=True):
-                self._add_damage(event.satellite, is_corruption=True)
-        if isinstance(event, Recovered | Stored) and event.journal_byte_count is not None:
-            if event.journal_byte_count < self._journal_byte_counts.get(event.satellite, 0):
-                self._add_damage(event.satellite, is_corruption=False)
-            self._journal_byte_counts[event.satellite] = event.journal_byte_count
-        if isinstance(event, Recovered) and self._stages.get(event.satellite) == "discovered":
-            self._stages[event.satellite] = "recovered"
-
-    def _add_damage(self, satellite: int, is_corruption: bool) -> None:
-        if satellite in self._stages:
-            self._stages[satellite] = "discovered"
-        elif not (is_corruption and satellite in self._targets):
-            self.unscheduled.add(satellite)
-
-
-def count_unscheduled_faults(directory: RunDirectory) -> int:
-    """Count the failed processes, hosts and disks, and the stores with unscheduled damage.
-
-    The result is at least 1 if host 0 has lost the history of a start, with its failures.
-    """
-    fault_count, damage = 0, _DamageAttribution()
-    seen_start_ids, start_ids = set(), set()
-    types = (UnscheduledFault, HostStarted, HostZeroSeen, EpochStarted)
-    store_types = (DiskDamaged, FileDamaged, Recovered, Stored)
-    events = _find_events(directory, "host-*.jsonl", *types, *store_types)
-    for event in chain(events, read_inventories(directory).list_recoveries()):
-        match event:
-            case UnscheduledFault():
-                fault_count += 1
-            case HostStarted(host_index=0):
-                start_ids.add(event.start_id)
-            case HostZeroSeen():
-                seen_start_ids.add(event.start_id)
-            case _:
-                damage.add_event(event)
-    return max(fault_count + len(damage.unscheduled), int(not seen_start_ids <= start_ids))

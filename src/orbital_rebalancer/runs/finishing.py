@@ -1,7 +1,9 @@
 """Finishes one host's part of a run: its inventory, its handover and its summary."""
 
+import contextlib
 import os
 import time
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -10,8 +12,12 @@ from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.records.chain import get_author
+from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.finished_inventories import restore_finished_inventories
+from orbital_rebalancer.runs.history_facts import collect_inventories
+from orbital_rebalancer.runs.log_guard import read_stored_payloads
+from orbital_rebalancer.runs.logged_facts import LoggedFacts
 from orbital_rebalancer.runs.outputs import (
     write_json,
 )
@@ -21,8 +27,11 @@ from orbital_rebalancer.runtime.cluster import (
     hand_over_history,
     wait_for_result,
 )
-from orbital_rebalancer.runtime.history_writer import truncate_at_holes
+from orbital_rebalancer.runtime.election import read_newest_payloads
+from orbital_rebalancer.runtime.final_faults import apply_final_faults
+from orbital_rebalancer.runtime.history_writer import open_idle_history, truncate_at_holes
 from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.runtime.topology import Deployment
 
 
 def hand_over_after_restart(job: Job, log: StoppedLog) -> None:
@@ -34,17 +43,45 @@ def hand_over_after_restart(job: Job, log: StoppedLog) -> None:
         hand_over_history(job.scenario, log.deployment, directory)
 
 
-def verify_stores(job: Job, directory: RunDirectory, host_index: int, satellites: range) -> None:
-    byte_count = job.dataset.spec.record_byte_count
-    write_inventory(directory, host_index, satellites, job.initial_counts, byte_count)
+def _find_job_end(newest_payloads: Iterable[bytes]) -> tuple[Plan | None, float]:
+    """Return the log's last plan, and the mission time that the ground has reached since."""
+    end_s = 0.0
+    for record in map(decode_log_record, newest_payloads):
+        if isinstance(record, Plan):
+            return record, max(end_s, record.schedule.start_s)
+        if isinstance(record, Commit | Delivery | Lease) and get_author(record) is None:
+            end_s = max(end_s, record.time_s)
+    return None, end_s
+
+
+def verify_stores(
+    job: Job, deployment: Deployment, directory: RunDirectory, satellites: range
+) -> None:
+    """Apply the last scheduled faults, and write this host's inventory. Call it in a child."""
+    with contextlib.closing(deployment.open_log(job.scenario, directory.commit_log)) as log:
+        last_plan, end_s = _find_job_end(read_newest_payloads(log))
+    host_index, byte_count = deployment.host_index, job.dataset.spec.record_byte_count
+    open_history = partial(open_idle_history, directory.history, host_index, satellites)
+    apply_final_faults(job, directory, satellites, end_s, open_history)
+    write_inventory(directory, host_index, satellites, job.initial_counts, byte_count, last_plan)
 
 
 @enter_stage("Verifying the stored tiles")
 def _write_host_inventory(job: Job, log: StoppedLog) -> None:
-    settings, host_index = job.scenario.cluster, log.deployment.host_index
-    function = partial(verify_stores, job, log.directory, host_index, log.satellites)
+    settings = job.scenario.cluster
+    function = partial(verify_stores, job, log.deployment, log.directory, log.satellites)
     timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
     wait_for_result(Task("the store verification", function, *timeouts_s))
+
+
+def _log_inventories(job: Job, log: StoppedLog) -> None:
+    """Append the inventories and the faults that host 0 has and its finished log lacks."""
+    facts = LoggedFacts()
+    for record in map(decode_log_record, read_stored_payloads(log.directory)):
+        facts.add_record(record)
+    found = collect_inventories(log.directory, job.world.node_names, facts.last_plan)
+    if (inventories := facts.select_unlogged(found)) is not None:
+        log.append_inventories(inventories)
 
 
 def write_summary(
@@ -55,8 +92,8 @@ def write_summary(
         log.verify_log(job.job_id)
     log.copy_from_etcd()
     log.delete_handovers()
-    restore_finished_inventories(directory)
     _write_host_inventory(job, log)
+    _log_inventories(job, log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):
@@ -65,7 +102,6 @@ def write_summary(
     summary["provisioning_wall_s"] = provisioning_wall_s
     summary["wall_time_s"] = wall_time_s or _measure_process_age_s()
     publish_summary(directory, summary)
-    directory.finished_inventories.unlink(missing_ok=True)
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()
     return summary

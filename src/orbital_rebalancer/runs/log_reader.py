@@ -12,6 +12,7 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.orbit.lease_manager import SILENCE_REASON
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry, get_author
+from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.log import (
     ChainRecord,
     Commit,
@@ -26,6 +27,8 @@ from orbital_rebalancer.records.log import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.transfers import ROW_BITS
+from orbital_rebalancer.runs.history_facts import collect_inventories
+from orbital_rebalancer.runs.logged_facts import LoggedFacts
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
@@ -94,6 +97,7 @@ class LogReader:
         self.scenario = read_stored_scenario(directory.scenario)
         self.genesis = read_genesis(directory)
         self.term_count = 0
+        self.facts = LoggedFacts()
         self.target_epoch: int | None = None
         self.finish: Finish | None = None
         """None unless it is the last entry."""
@@ -108,6 +112,8 @@ class LogReader:
         """For each committed entry, the last epoch of its chain."""
         self.has_later_round = False
         """Whether the ground has led a round after that entry."""
+        self.last_contact, self.last_hop_end_s = -1, 0.0
+        """The highest contact index and the latest end of a planned hop, on any fork."""
         self.has_exact_levels = True
         """False after a lease, whose levels are estimates, or a commit that prepays later hops."""
 
@@ -170,11 +176,16 @@ class LogReader:
     def _read_chain(self) -> Iterator[tuple[ChainRecord, float]]:
         """Yield each committed entry with the mission time at which the ground committed it."""
         resolver, time_s, epoch = ChainResolver(), 0.0, 0
-        self.provisional = resolver.provisional
+        self.provisional, self.facts = resolver.provisional, LoggedFacts()
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
             for _, _, payload in entries:
                 entry = decode_entry(payload)
+                self.facts.add_record(entry.record)
+                if isinstance(entry.record, Plan):
+                    hops = entry.record.schedule.hops
+                    self.last_contact = int(hops["contact"].max(initial=self.last_contact))
+                    self.last_hop_end_s = float(hops["end_s"].max(initial=self.last_hop_end_s))
                 if isinstance(entry.record, Commit) and entry.record.reported.any():
                     self._discard_rewound_commit(entry.record)
                 chain = resolver.add_entry(entry)
@@ -190,3 +201,6 @@ class LogReader:
                     elif isinstance(record, Commit) and record.get_round() is not None:
                         self.has_later_round = True
                     yield record, time_s
+        if self.genesis.format_version < FIRST_FACT_FORMAT_VERSION:
+            names, last_plan = self.genesis.node_names, self.facts.last_plan
+            self.facts.add_inventories(collect_inventories(self.directory, names, last_plan))

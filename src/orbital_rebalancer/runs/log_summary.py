@@ -14,10 +14,6 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.account.run_account import ACCOUNT_KEYS, RunAccount
 from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
-from orbital_rebalancer.runs.fault_history import (
-    count_unscheduled_faults,
-    read_injected_faults,
-)
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LogReader
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.missing_tiles import MissingTiles, count_missing_tiles
@@ -29,7 +25,7 @@ BEST_MODEL_STATUSES = ("plateau", "diverged")
 FINAL_NAMES = ("model_sha256", "provisioning_wall_s", "wall_time_s")
 """The keys that only a finished run has values for."""
 _UNSTARTED_ZERO_NAMES = """model_version max_planning_wall_s max_plan_age_s fault_count
-    unscheduled_fault_count term_count recoverable_tile_count"""
+    unscheduled_fault_count term_count recoverable_tile_count unverified_tile_count"""
 _UNSTARTED_UNKNOWN_NAMES = """outcome predicted_mission_time_s predicted_interval_s
     ground_training_s prediction_reason validation_accuracy test_accuracy min_class_recall
     test_recalls satellite_count tile_count min_reserve_margin_wh logged_reserve_margin_wh"""
@@ -47,7 +43,6 @@ class LogSummary:
         self.min_levels_wh = reader.genesis.levels_wh
         self._reported_by_epoch: dict[int, BoolArray] = {}
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
-        self.last_contact = 0
 
     @property
     def mission_time_s(self) -> float:
@@ -73,8 +68,6 @@ class LogSummary:
 
     def _add_epoch(self, epoch: LoggedEpoch) -> None:
         plans, commit, self.final = epoch.plans, epoch.commit, epoch.committed
-        for plan in plans:
-            self.last_contact = int(plan.schedule.hops["contact"].max(initial=self.last_contact))
         if epoch.is_in_results:
             self.committed = epoch.committed
             self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
@@ -125,8 +118,9 @@ class LogSummary:
 
     def find_missing_tiles(self) -> MissingTiles:
         """Return the tiles that are missing after the last commit or in the final stores."""
-        reader = self._reader
-        return count_missing_tiles(reader.directory, self.final, reader.finish is not None)
+        if self._reader.finish is None:
+            return MissingTiles(self.final.ownership, 0, 0)
+        return count_missing_tiles(self.final, self._reader.facts)
 
     def _summarize_missing_tiles(self, missing: MissingTiles) -> dict[str, Any]:
         names, counts = self._reader.genesis.node_names, missing.ownership.counts[1].sum(axis=1)
@@ -135,6 +129,7 @@ class LogSummary:
                 names[index]: int(counts[index]) for index in counts.nonzero()[0]
             },
             "recoverable_tile_count": missing.recoverable_count,
+            "unverified_tile_count": missing.unverified_count,
         }
 
     def compute_lowest_levels(self) -> FloatArray:
@@ -166,7 +161,6 @@ class LogSummary:
         forecast = read_json(directory.forecast) if directory.forecast.exists() else {}
         names, satellite_count = reader.genesis.node_names, len(reader.genesis.initial_counts)
         is_predicted = forecast.get("reaches_target")
-        has_faults = scenario.faults.schedule or scenario.faults.random_per_epoch
         missing = self.find_missing_tiles()
         reason = self._explain_finish(finish, missing) if finish else "the run has not finished"
         return {
@@ -190,8 +184,8 @@ class LogSummary:
             **self._summarize_margins(),
             "max_planning_wall_s": self.max_planning_wall_s,
             "max_plan_age_s": self.max_plan_age_s,
-            "fault_count": len(read_injected_faults(directory)) if has_faults else 0,
-            "unscheduled_fault_count": count_unscheduled_faults(directory),
+            "fault_count": len(reader.facts.faults.list_struck_faults()),
+            "unscheduled_fault_count": len(reader.facts.faults.unscheduled),
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
             **self._summarize_missing_tiles(missing),

@@ -1,4 +1,4 @@
-"""Counts the tiles that a run has lost, from its log and from the inventories of its stores."""
+"""Counts the tiles that a run has lost, from its commits and its hosts' final inventories."""
 
 from itertools import chain
 from typing import NamedTuple
@@ -12,12 +12,11 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
-from orbital_rebalancer.checker.inventory import list_uninventoried_satellites, read_inventories
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import OWNED_RANGE
-from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.logged_facts import LoggedFacts
 
 
 class MissingTiles(NamedTuple):
@@ -25,22 +24,25 @@ class MissingTiles(NamedTuple):
     """The final ownership, in which all of these tiles are marked as missing."""
     recoverable_count: int
     """The tiles of which some final store has an intact copy."""
+    unverified_count: int
+    """The tiles that are missing only because their owner's host has given no inventory."""
 
 
-def count_missing_tiles(
-    directory: RunDirectory, final: CommittedState, has_finished: bool
-) -> MissingTiles:
-    """Count the tiles that their owner reported lost or that its final store lacks.
+def count_missing_tiles(final: CommittedState, facts: LoggedFacts) -> MissingTiles:
+    """Count the tiles of a finished job that their owner reported lost or has not verified.
 
-    A tile is present only on evidence, so all tiles of a host without an inventory count too.
+    A tile is present only on evidence, so all tiles of a host without an inventory count. Until
+    host 0 has logged the inventories, only those of the silent satellites do.
     """
-    ownership = final.ownership
-    if not has_finished:
-        return MissingTiles(ownership, 0)
-    absent = list_uninventoried_satellites(directory, ownership.satellite_count)
-    intact: dict[int, Ranges] = {satellite: [] for satellite in absent}
-    for satellite, pieces in read_inventories(directory).stores.items():
-        intact[satellite] = merge_ranges(piece[:2] for piece in pieces)
+    ownership, is_unverified = final.ownership, final.silent | facts.has_logged_inventories
+    intact: dict[int, Ranges] = {}
+    for inventory in facts.inventories.values():
+        is_unverified[list(inventory.satellites)] = False
+        intact |= {satellite: [] for satellite in inventory.satellites}
+        for satellite, first, stop in inventory.intact.tolist():
+            intact[satellite].append((first, stop))
+    intact |= {satellite: [] for satellite in np.flatnonzero(is_unverified).tolist()}
+    unverified_count = int(ownership.counts[0][is_unverified].sum())
     expected: list[Ranges] = [[] for _ in range(ownership.satellite_count)]
     rows = np.column_stack((ownership.owners, ownership.bounds[:-1], ownership.bounds[1:]))
     for owner, first, stop in rows[~ownership.is_missing].tolist():
@@ -56,4 +58,4 @@ def count_missing_tiles(
     ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
     missing = list_intervals(ownership, ownership.is_missing)
     copies = intersect_ranges(missing, merge_ranges(chain.from_iterable(intact.values())))
-    return MissingTiles(ownership, count_tiles(copies))
+    return MissingTiles(ownership, count_tiles(copies), unverified_count)

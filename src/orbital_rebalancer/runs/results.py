@@ -17,7 +17,7 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import TensorFiles, decode_tensors, is_intact
 from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary
+from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.scenario.tables import write_table
@@ -113,12 +113,14 @@ def restore_deleted_models(directory: RunDirectory) -> None:
                     _link_file(source, temporary_path)
 
 
-def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -> None:
-    """Generate the contact rows that this host missed by being absent until the job's end."""
-    if directory.contacts.stat().st_size <= summary.last_contact * CONTACT.itemsize:
-        job.world.contacts.get_overlapping(0.0, summary.final.time_s)
-        with replace_file(directory.contacts) as path:
-            path.write_bytes(job.world.contacts.rows.tobytes())
+def _complete_contacts(job: Job, directory: RunDirectory, reader: LogReader) -> bool:
+    """Generate the contact rows that this host has missed, and return whether there were any."""
+    if directory.contacts.stat().st_size > reader.last_contact * CONTACT.itemsize:
+        return False
+    job.world.contacts.get_overlapping(0.0, reader.last_hop_end_s)
+    with replace_file(directory.contacts) as path:
+        path.write_bytes(job.world.contacts.rows.tobytes())
+    return True
 
 
 @enter_stage("Writing the tables and models")
@@ -136,7 +138,8 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
             if result_hash.hexdigest() in model.files.model:  # result_path is replaced below
                 _recover_model(store, model.files.model, result_path)
             _link_model(job, store, model.files, directory.get_model_path(model.version))
-    _complete_contacts(job, directory, summary)
+    if _complete_contacts(job, directory, reader):  # The parts of the mission time depend on them.
+        summary = summarize_log(reader := LogReader(directory))
     with write_result(directory.root / "rounds.csv") as path:
         write_table(path, RoundRow._fields, summary.rounds)
     with write_result(directory.root / "transfers.csv") as path:

@@ -1,20 +1,20 @@
 """Continues a stopped or incomplete run, or finishes it early."""
 
-from collections import deque
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.jobs.manifest import has_snapshot
-from orbital_rebalancer.records.log import Finish, decode_log_record, get_stopping_limits
+from orbital_rebalancer.records.log import find_finish, get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import is_intact
 from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.launch_inputs import open_inputs
-from orbital_rebalancer.runs.log_guard import read_stored_payloads, verify_finished_run
+from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
@@ -106,8 +106,11 @@ def _revert_unused_limits(
 def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> bool:
     """Return whether a leader has ended the job under the stopping settings of scenario."""
     limits = get_stopping_limits(scenario.training)
-    records = map(decode_log_record, deque(read_stored_payloads(directory), maxlen=1))
-    return any(isinstance(record, Finish) and record.limits == limits for record in records)
+    if not directory.commit_log.exists():
+        return False
+    with open_log(directory, is_reversed=True) as (entries, _):
+        finish = find_finish(payload for _, _, payload in entries)
+    return finish is not None and finish.limits == limits
 
 
 def _can_fetch_models(directory: RunDirectory, scenario: Scenario) -> bool:

@@ -321,7 +321,7 @@ def _run_cluster(
                     topology,
                     directory,
                     report_progress,
-                    partial(verify_stores, job, directory, topology.host_index),
+                    partial(verify_stores, job, log.deployment, directory),
                     tasks,
                     counters,
                 )

@@ -22,6 +22,7 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
+from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import (
     Commit,
     Continuation,
@@ -51,7 +52,8 @@ def _replay_log(payloads: Iterable[bytes]) -> _Replay | None:
     resolver, plans, has_finished = ChainResolver(), [], False
     committed, report_times_s = None, np.empty(0)
     for entry in map(decode_entry, payloads):
-        has_finished = isinstance(entry.record, Finish | Continuation)
+        if not isinstance(entry.record, Fact):
+            has_finished = isinstance(entry.record, Finish | Continuation)
         for record, _ in resolver.add_entry(entry):
             if isinstance(record, Genesis):
                 committed = CommittedState.from_genesis(record)

@@ -22,13 +22,12 @@ from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
-from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Inventories
 from orbital_rebalancer.records.history import (
     Appended,
     Debited,
     Elected,
-    HostStarted,
-    HostStopped,
     LoadDebited,
 )
 from orbital_rebalancer.records.log import (
@@ -40,13 +39,13 @@ from orbital_rebalancer.records.log import (
     Plan,
     StoppingLimits,
     decode_log_record,
+    find_finish,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.covered_log import find_covered_prefix, has_host_zero_stopped
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
-from orbital_rebalancer.runs.finished_inventories import save_finished_inventories
 from orbital_rebalancer.runs.inherited_log import copy_inherited_log, has_later_commits
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
@@ -59,13 +58,16 @@ from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runs.stale_gauges import discard_stale_gauges
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
-from orbital_rebalancer.runtime.election import APPROVAL_KEY, LEADER_LIMITS_KEY, has_job_finished
+from orbital_rebalancer.runtime.election import (
+    APPROVAL_KEY,
+    LEADER_LIMITS_KEY,
+    has_job_finished,
+    read_newest_payloads,
+)
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
-from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import (
     HistoryWriter,
-    choose_history_path,
-    get_start_id,
+    open_idle_history,
 )
 from orbital_rebalancer.runtime.log_state import LogState
 from orbital_rebalancer.runtime.tensor_replication import collect_handover, write_host_handover
@@ -80,11 +82,6 @@ SNAPSHOT_TIMEOUT_S = 3.0
 POLL_INTERVAL_S = 0.25
 REOPENING_TIMEOUT_FACTOR = 20
 """Failure timeouts for which `resume` waits for another host that may have nothing to do."""
-
-
-def _read_last_records(log: CommitLog, record_count: int) -> list[LogRecord]:
-    entries = log.read_entries(max(log.get_length() - record_count, 0))
-    return [decode_log_record(entry.payload) for entry in entries]
 
 
 def _has_later_result(log: CommitLog, entry_count: int) -> bool:
@@ -171,8 +168,8 @@ class StoppedLog:
         def read_limits() -> bytes:
             log = self.deployment.open_log(self.scenario, self.directory.commit_log)
             with contextlib.closing(log):
-                records = _read_last_records(log, 1)
-            return encode(next((item.limits for item in records if isinstance(item, Finish)), None))
+                finish = find_finish(read_newest_payloads(log))
+            return encode(finish.limits if finish else None)
 
         if len(self.deployment.hosts) <= 1:
             return None
@@ -511,6 +508,22 @@ class StoppedLog:
             self.save_snapshot(None)  # The history may name a term that the copy lacks.
             raise
 
+    def append_inventories(self, inventories: Inventories) -> None:
+        """Append to a finished log and its copy, in the current term. No leader appends then."""
+
+        def append_entry(log: CommitLog) -> None:
+            while True:
+                term, length = log.get_leadership().term, log.get_length()
+                if not has_job_finished(log):
+                    raise self._build_leader_error()
+                with contextlib.suppress(FencedError):  # A late standby has acquired a term.
+                    log.append(term, length, encode(inventories))
+                    break
+            if self._has_copy():
+                self._update_copy(log)
+
+        self._use_log(append_entry)
+
     def _build_leader_error(self) -> InputError:
         return InputError(
             f"{self.directory.root}: another host still leads this run. Stop its launcher first."
@@ -518,8 +531,6 @@ class StoppedLog:
 
     def remove_summary(self) -> None:
         """Turn a finished run into a stopped one. Until reopen_job, it finishes again unchanged."""
-        if self.deployment.host_index == 0 and self.directory.summary.exists():
-            save_finished_inventories(self.directory, len(self.deployment.hosts))
         if self._has_copy():
             self._use_log(self._update_copy)
         self.directory.summary.unlink(missing_ok=True)
@@ -529,24 +540,21 @@ class StoppedLog:
     def reopen_job(
         self, polls_satellites: bool = True, published_wh: float = 0.0
     ) -> Callable[[], bool]:
-        """Revoke the log's Finish, if it ends with one, and the inventories that followed it.
+        """Revoke the log's Finish, if it has one.
 
         A budget counts at least published_wh, the summary's energy, as spent.
-        Return host 0's function to undo both. Its result is False if a leader has appended since.
+        Return host 0's function to undo that. Its result is False if a leader has appended since.
         """
 
         def repeat_finish(log: CommitLog) -> bool:
-            length, records = log.get_length(), _read_last_records(log, 2)
-            if list(map(type, records)) == [Finish, Continuation]:
-                self._append_entry(log, records[0], length)
+            length, payloads = log.get_length(), read_newest_payloads(log)
+            is_reopened = isinstance(decode_log_record(next(payloads)), Continuation)
+            if is_reopened and (finish := find_finish(payloads)):
+                self._append_entry(log, finish, length)
             return has_job_finished(log) and log.get_length() == length + 1
 
         def undo_reopening() -> bool:
-            if not (had_finished and self._use_log(repeat_finish)):
-                return False
-            for path, content in inventories.items():
-                publish_file(path, [content])
-            return True
+            return had_finished and self._use_log(repeat_finish)
 
         def append_continuation(log: CommitLog) -> None:
             if log.get_length():
@@ -561,10 +569,6 @@ class StoppedLog:
                 self._append_entry(log, record)
 
         had_finished = len(self.deployment.hosts) > 1 and self.read_state().has_finished
-        paths = self.directory.history.glob("host-*.inventory.json") if had_finished else ()
-        inventories = {path: path.read_bytes() for path in paths}
-        for host_index in range(len(self.deployment.hosts) or 1):
-            remove_inventory(self.directory, host_index)
         if self.deployment.host_index == 0:
             self._use_log(append_continuation)
         return undo_reopening
@@ -624,12 +628,5 @@ class StoppedLog:
                     raise self._build_leader_error() from error
                 history.write(Appended(term, index))
 
-    @contextlib.contextmanager
-    def _open_history(self) -> Iterator[HistoryWriter]:
-        """Write the history file of a start of host 0 that runs no satellite."""
-        path = choose_history_path(self.directory.history, 0)
-        with contextlib.closing(HistoryWriter(path)) as history:
-            first, stop = self.satellites.start, self.satellites.stop
-            history.write(HostStarted(FORMAT_VERSION, 0, first, stop, None, get_start_id(path)))
-            yield history
-            history.write(HostStopped())
+    def _open_history(self) -> contextlib.AbstractContextManager[HistoryWriter]:
+        return open_idle_history(self.directory.history, 0, self.satellites)

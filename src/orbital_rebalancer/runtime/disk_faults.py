@@ -4,6 +4,8 @@ import os
 import shutil
 import zlib
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import groupby
 from pathlib import Path
 
@@ -63,6 +65,20 @@ def copy_directory(directory: Path, destination: Path) -> None:
     temporary_directory.rename(destination)
     for path in destination.parents[:2]:  # the parent may be new too
         sync_path(path)
+
+
+@contextmanager
+def link_temporary_copy(directory: Path, destination: Path) -> Iterator[None]:
+    """Fill destination with a copy of a store's journal, and hard links to its segments."""
+    shutil.rmtree(destination, ignore_errors=True)
+    destination.mkdir()
+    segment_names = map(get_segment_name, list_segments(os.listdir(directory)))
+    for name in (JOURNAL_NAME, *segment_names):
+        with suppress(FileNotFoundError):  # The running satellite may delete a segment.
+            copy_file = shutil.copyfile if name == JOURNAL_NAME else os.link
+            copy_file(directory / name, destination / name)
+    yield
+    shutil.rmtree(destination)
 
 
 def copy_or_restore_directory(directory: Path, backup: Path) -> None:

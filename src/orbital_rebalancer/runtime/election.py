@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import TYPE_CHECKING, cast
 
 import msgspec
@@ -13,9 +14,9 @@ from orbital_rebalancer.base.files import probe_disk
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import (
     Continuation,
-    Finish,
     StoppingLimits,
     decode_log_record,
+    find_finish,
     get_stopping_limits,
 )
 from orbital_rebalancer.runtime.activity import TICK_S
@@ -35,15 +36,26 @@ if TYPE_CHECKING:
 
 APPROVAL_KEY = "approval"
 LEADER_LIMITS_KEY = "limits"
+MAX_BATCH_ENTRY_COUNT = 64
 RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
 REOPENING_GRACE_FACTOR = 40
 """Likewise for a reopened job. Its hosts start one by one, and it may end after a few epochs."""
 
 
+def read_newest_payloads(log: CommitLog) -> Iterator[bytes]:
+    """Yield the payloads of log from the last to the first."""
+    stop, batch_size = log.get_length(), 1
+    while stop:
+        first = max(stop - batch_size, 0)
+        entries = list(islice(log.read_entries(first), stop - first))
+        yield from (entry.payload for entry in reversed(entries))
+        stop, batch_size = first, min(2 * batch_size, MAX_BATCH_ENTRY_COUNT)
+
+
 def has_job_finished(log: CommitLog) -> bool:
-    """Return whether the last entry of log is a Finish."""
-    return _ends_with(log, Finish)
+    """Return whether log has a Finish that no Continuation has revoked."""
+    return find_finish(read_newest_payloads(log)) is not None
 
 
 def _ends_with(log: CommitLog, record_type: type) -> bool:

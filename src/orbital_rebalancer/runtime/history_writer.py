@@ -3,16 +3,21 @@
 import errno
 import os
 import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
 
 from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     BundleReceived,
     Deleted,
     DiskDamaged,
     HistoryEvent,
+    HostStarted,
+    HostStopped,
     LoadDebited,
     SegmentRemoved,
     Stepped,
@@ -115,3 +120,16 @@ class HistoryWriter:
         self.flush()
         os.fsync(self._descriptor)
         os.close(self._descriptor)
+
+
+@contextmanager
+def open_idle_history(
+    directory: Path, host_index: int, satellites: range
+) -> Iterator[HistoryWriter]:
+    """Write the history file of a start of a host that runs none of its satellites."""
+    path = choose_history_path(directory, host_index)
+    with closing(HistoryWriter(path)) as history:
+        first, stop, start_id = satellites.start, satellites.stop, get_start_id(path)
+        history.write(HostStarted(FORMAT_VERSION, host_index, first, stop, None, start_id))
+        yield history
+        history.write(HostStopped())

@@ -47,6 +47,7 @@ from orbital_rebalancer.runtime.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.shared_arrays import share_array
 from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
+from orbital_rebalancer.runtime.volatile_file import read_volatile_state
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.round import ClientResult, compute_update
@@ -93,7 +94,7 @@ class SatelliteProcess:
         if self._queue is not None:
             self._queue.remove_entry(satellite)
             config = replace(config, share_array=partial(share_array, host.shared_array_directory))
-        state = recover_saved_state(self._store, host.read_volatile_state(satellite))
+        state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))
         machine = SatelliteMachine(config, state.account)
         self._executor = SatelliteExecutor(
             machine, self._store, self, satellite, topology.satellite_count, job.has_faults

@@ -23,6 +23,7 @@ FAULT_COLUMNS = ("time_s", "kind", "target", "duration_s")
 LIVE_DISK_FAULT_KINDS = ("wipe_live_disk", "stale_live_disk")
 """Kinds that replace the directory of a satellite whose process runs on."""
 DISK_FAULT_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", "full_disk", *LIVE_DISK_FAULT_KINDS)
+DAMAGING_FAULT_KINDS = tuple(kind for kind in DISK_FAULT_KINDS if kind != "full_disk")
 PROCESS_FAULT_KINDS = ("crash", "pause", "wipe_disk", "stale_disk", "corrupt_disk")
 """Kinds that stop their targets."""
 OLD_COPY_FAULT_KINDS = ("stale_disk", "stale_live_disk")

@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
+from orbital_rebalancer.execution.fault_collector import FaultCollector
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.execution.job import Job
@@ -100,6 +101,7 @@ class InProcessCluster:
         self._deliveries: deque[tuple[int, bytes | Timeout | Tick]] = deque()
         self._schedule = self._build_fault_schedule(None)
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
+        self._collector = FaultCollector(job.world.node_names)
         self._killed: set[int] = set()
         self._volatile_states: dict[int, VolatileState] = {}
         self._begun_plans: set[tuple[int, int]] = set()
@@ -215,6 +217,7 @@ class InProcessCluster:
             epoch, *effect.interval_s, faults, effect.is_led_by_ground, effect.charged_until_s
         )
         self.events += [EpochStarted(term, epoch), *boundary.begun]
+        self._collector.add_events("", boundary.begun)
         for key, satellite in boundary.snapshots:
             self._old_copies.setdefault((key, satellite), self.disks[satellite].copy_files())
         for key, fault, satellite in boundary.fired:
@@ -230,7 +233,7 @@ class InProcessCluster:
         self._executor.down_satellites = boundary.dead | boundary.paused
         self._leader_fault, is_repeat = boundary.leader_fault, (epoch, attempt) in self._begun_plans
         self._begun_plans.add((epoch, attempt))
-        return effects.AttemptConditions(boundary.outage_s, is_repeat)
+        return effects.AttemptConditions(boundary.outage_s, is_repeat, self._collector.faults)
 
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
         if fault.kind in PROCESS_FAULT_KINDS:
