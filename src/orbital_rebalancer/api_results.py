@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from orbital_rebalancer.runs.class_recalls import list_recall_warnings
+
 if TYPE_CHECKING:
     from pandas import DataFrame
 
@@ -63,6 +65,11 @@ class RunResult:
     reached_target: bool
     mission_time_s: float
     summary: dict[str, Any] = field(repr=False)
+    warnings: list[str] = field(init=False)
+    """They name the classes that the model has not learned."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "warnings", list_recall_warnings(self.summary))
 
     @property
     def rounds(self) -> "DataFrame":
@@ -121,6 +128,11 @@ class SweepResult:
     directory: Path
     status_counts: dict[str, int]
     summary: dict[str, Any] = field(repr=False)
+    warnings: list[str] = field(init=False)
+    """They name the classes that some run has not learned, although it reached its target."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "warnings", self.summary["warnings"])
 
     @property
     def runs(self) -> "DataFrame":

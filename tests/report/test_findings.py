@@ -1,90 +1,27 @@
 from dataclasses import replace
 
-import numpy as np
 import pytest
 
-from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.report.baselines import TimeToTarget
-from orbital_rebalancer.report.fault_effects import list_fault_effects
-from orbital_rebalancer.report.run_data import EpochData, RunData
+from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.run_findings import build_badge, describe_payoff
-from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
+from orbital_rebalancer.report.time_findings import (
+    TIME_CAUSES,
+    compare_ground_training,
+    compare_with_forecast,
+    explain_forecast_error,
+)
 
 EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
 SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
 
 
-def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_counts=(0, 0)):
-    return EpochData(**dict.fromkeys(EpochData._fields))._replace(
-        end_s=end_s,
-        outage_s=0.0,
-        missed_update_count=2 - contributor_count,
-        phases_s=np.array([0, 0, 0, recovery_s, 0 if contributor_count else 10]),
-        reported=~np.array(silent, bool),
-        is_unavailable=np.array(silent, bool),
-        trainer_count=2,
-        contributor_count=contributor_count,
-        lost_tile_counts=np.array(lost_counts),
-    )
-
-
-def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
-    epochs = [
-        build_epoch(10),
-        build_epoch(20, contributor_count=1, recovery_s=4, silent=(1, 0)),
-        build_epoch(30, contributor_count=0, lost_counts=(0, 7)),
-        build_epoch(40),
-        build_epoch(50, recovery_s=3),
-    ]
-    faults = [
-        FaultInjected("0", "crash", (0,), False, 12, 1),
-        FaultInjected("1", "wipe_disk", (1,), False, 25, 0),
-        FaultInjected("2", "pause", (), True, 41, 3),
-        FaultInjected("3", "crash", (1,), False, 60, 0),
-    ]
-    run = replace(
-        EMPTY_RUN,
-        summary={"restored_tile_count": 7, "restoration_s": 30},
-        restoration_wh=6,
-        epochs=epochs,
-        faults=faults,
-        node_names="ab",
-        later_lost_tile_counts=np.zeros(2),
-        initial_counts=np.ones((2, 1)),
-    )
-    assert [effect[4:] for effect in list_fault_effects(run)] == [
-        (2, 3, 4 + 5, 1 + 1, 0, True, 0, 0),
-        (3, 3, 5, 1, 7, True, 6, 30),
-        (4, 4, 3, 0, 0, False, 0, 0),
-        (None, None, 0, 0, 0, False, 0, 0),
-    ]
-
-
-@pytest.mark.parametrize(
-    ("time_s", "later_counts", "expected"),
-    [(9, (0, 0), (1, 2, 7)), (29, (0, 5), (3, 3, 5)), (29, (5, 0), (3, 3, 0))],
-)
-def test_disk_fault_after_the_report_has_the_losses_of_the_next_one(time_s, later_counts, expected):
-    run = replace(
-        EMPTY_RUN,
-        summary={"restored_tile_count": 7, "restoration_s": 30},
-        restoration_wh=0,
-        epochs=[build_epoch(10), build_epoch(20, lost_counts=(0, 7)), build_epoch(30)],
-        faults=[FaultInjected("0", "wipe_disk", (1,), False, time_s, 0)],
-        node_names="ab",
-        later_lost_tile_counts=np.array(later_counts),
-        initial_counts=np.ones((2, 1)),
-    )
-    (effect,) = list_fault_effects(run)
-    assert (effect.first_round, effect.last_round, effect.lost_tile_count) == expected
-
-
 def test_a_run_outside_its_predicted_interval_has_a_caveat_with_the_cause():
     forecast = {"reaches_target": True, "mission_time_s": 40, "round_count": 10}
-    run = replace(EMPTY_RUN, summary=SUMMARY | {"round_count": 20})
+    run = replace(EMPTY_RUN, summary=SUMMARY | dict.fromkeys(TIME_CAUSES, 0) | {"round_count": 20})
     assert explain_forecast_error(replace(run, forecast=forecast | {"interval_s": (9, 101)})) == []
     (caveat,) = explain_forecast_error(replace(run, forecast=forecast | {"interval_s": (9, 99)}))
-    assert "20 rounds of 5 s on average; the forecast had 10 of 4 s" in caveat
+    assert "20 rounds of 5 s on average. The forecast at its start was 40 s for 10 rounds" in caveat
 
 
 @pytest.mark.parametrize(("ground_s", "caveat_count"), [(None, 0), (101, 0), (99, 1)])
@@ -126,3 +63,27 @@ def test_the_payoff_needs_the_interval_of_a_baseline_that_misses(low_s, expected
     own = TimeToTarget("planned", "predicted", 100, 70, 140, True)
     baseline = TimeToTarget("none", "predicted", 150, low_s, 200, False)
     assert describe_payoff(run, [own, baseline]).answer == expected
+
+
+@pytest.mark.parametrize(
+    ("policy", "moved_tile_count", "expected"),
+    [
+        ("planned", 0, "planned,full"),
+        ("planned", 5, "planned,none"),
+        ("none", 0, "none,planned,full"),
+    ],
+)
+def test_the_advised_comparison_has_a_policy_that_gives_another_job(
+    policy, moved_tile_count, expected
+):
+    summary = SUMMARY | {"policy": policy, "moved_tile_count": moved_tile_count}
+    finding = describe_payoff(replace(EMPTY_RUN, summary=summary), [])
+    assert finding.detail.endswith(f"compare --policies {expected}.")
+
+
+def test_a_run_inside_its_predicted_interval_names_the_cause_that_differs_most():
+    measured_s = dict.fromkeys(TIME_CAUSES, 0) | {"arithmetic_s": 70, "link_s": 30}
+    forecast = {"reaches_target": True, "mission_time_s": 110, "round_count": 10}
+    forecast |= {"interval_s": (50, 200), "time_use": {"arithmetic_s": 60, "link_s": 50}}
+    run = replace(EMPTY_RUN, summary=SUMMARY | measured_s | {"round_count": 10}, forecast=forecast)
+    assert compare_with_forecast(run).endswith("differs most is links, which took 20 s less.")

@@ -48,10 +48,15 @@ def test_only_the_rounds_of_other_forks_are_abandoned(orbit_run):
         )
     del entries[b"commit 10"]
     reader = SimpleNamespace(
-        provisional=entries, has_later_round=False, orbit_head_hash=b"head", get_leader_name=str
+        provisional=entries,
+        has_later_round=False,
+        orbit_head_hash=b"head",
+        get_leader_name=str,
+        epochs_by_digest={b"old": 2, b"head": 6},
     )
     rows = list_uncommitted_epochs(reader, read_world(directory))
     assert [row.epoch for row in rows if row.is_abandoned] == [7, 8]
+    assert [row.base_epoch for row in rows] == [2, 6, 6, 6]
     assert [row.has_round for row in rows] == [True, True, True, False]
     assert [row.energy_wh for row in rows] == pytest.approx([epoch.commit.energy_wh] * 4)
 
@@ -64,14 +69,14 @@ def test_fault_costs_agree_with_the_summary_after_a_failover_and_a_lost_disk(tmp
     options = [f"--set={setting}" for setting in settings.split()]
     run_command("run", *QUICK_OPTIONS, *options, "--output", tmp_path / "run", exit_status=4)
     run = read_run(RunDirectory(tmp_path / "run"))
-    wipe, crash = effects = list_fault_effects(run)
+    wipe, crash = list_fault_effects(run)
     assert wipe.lost_tile_count == run.summary["missing_tile_counts"]["sat7"] == 500
     assert run.summary["failed_round_count"] > 0
-    assert wipe.added_s + crash.added_s == pytest.approx(run.summary["recovery_s"])
+    assert crash.added_s == pytest.approx(run.summary["recovery_s"])
     assert run.end_s == pytest.approx(sum(run.summary[key] for key in TIME_CAUSES))
     (epoch,) = (epoch for epoch in run.epochs if epoch.start_s <= crash.time_s < epoch.end_s)
     assert run.node_names[epoch.leader] == crash.target
-    assert "cannot be restored" in list_caveats(run, None, effects)[0]
+    assert "cannot be restored" in list_caveats(run, None)[0]
 
 
 def test_a_checkpoint_that_outlasts_its_epoch_occupies_the_downlink_in_each_epoch(orbit_run):

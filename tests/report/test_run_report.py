@@ -71,7 +71,7 @@ def test_the_costs_of_a_wiped_disk_agree_with_the_tables(tmp_path):
     run_command("run", *options, "--set=training.aggregator=ground", "--output=run", cwd=tmp_path)
     run = read_run(RunDirectory(tmp_path / "run"))
     (effect,), summary = list_fault_effects(run), run.summary
-    assert summary["move_energy_wh"] == run.receiver_count == 0
+    assert summary["move_energy_wh"] == run.tiles.received_tile_count.sum() == 0
     assert (
         effect.restoration_wh
         == summary["transfer_energy_wh"] + summary["restoration_energy_wh"]
@@ -143,6 +143,12 @@ def test_one_satellite_with_and_without_a_round(tmp_path, horizon_s):
     (tmp_path / "contacts.csv").write_text("source,target,start_s,end_s,rate_bps\ngs0,a,0,99,2e9")
     with pytest.raises(InputError, match="changed since the run"):
         rebuild_world(RunDirectory(tmp_path / "run"))
+
+
+def test_the_plotting_backend_of_a_notebook_is_ignored(comparison, tmp_path, monkeypatch):
+    monkeypatch.setenv("MPLBACKEND", "module://matplotlib_inline.backend_inline")
+    run_command("report", comparison, "--output", tmp_path)
+    assert "<img" in (tmp_path / "report.html").read_text()
 
 
 def test_unusable_arguments_are_refused(fault_run, comparison, tmp_path):

@@ -24,6 +24,7 @@ from orbital_rebalancer.cli.output import (
     print_json,
     print_message,
     print_table,
+    print_warnings,
 )
 
 if TYPE_CHECKING:
@@ -61,8 +62,16 @@ COMPARISON_COLUMNS = (
     "moved tiles",
     "energy (Wh)",
     "test accuracy",
+    "runs with a recall of 0",
 )
-SWEEP_COLUMNS = ("status", "mission_time_s", "round_count", "test_accuracy", "moved_tile_count")
+SWEEP_COLUMNS = (
+    "status",
+    "mission_time_s",
+    "round_count",
+    "test_accuracy",
+    "min_class_recall",
+    "moved_tile_count",
+)
 BOUND_PREFIXES = {"exact": "", "lower": ">= ", "upper": "<= ", "unknown": "? "}
 
 
@@ -238,11 +247,13 @@ def _format_ratio(row: dict[str, Any]) -> tuple[Any, ...]:
         row["mean_moved_tile_count"],
         row["mean_energy_wh"],
         row["mean_test_accuracy"],
+        row["zero_recall_count"],
     )
 
 
 def _finish_grid(grid: dict[str, Any]) -> None:
     print_message(f"Runs: {format_cell(grid['status_counts'])}. Tables: {grid['directory']}")
+    print_warnings(grid["warnings"])
     exit_statuses = set()
     for row in grid["runs"]:
         path = grid["directory"] / "runs" / row["run_id"]

@@ -9,6 +9,7 @@ from typing import Any, TextIO
 
 from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
+from orbital_rebalancer.runs.class_recalls import list_zero_recall_classes
 
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
@@ -24,8 +25,9 @@ MAIN_SUMMARY_KEYS = (
 NONZERO_SUMMARY_KEYS = (
     "leader_change_count", "abandoned_round_count", "energy_after_target_wh", "ground_training_s",
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
-    "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
-    "silent_satellites", "missing_tile_counts", "recoverable_tile_count",
+    "unscheduled_fault_count", "lost_tile_count", "returned_tile_count", "restored_tile_count",
+    "restoration_s", "restoration_energy_wh", "silent_satellites", "missing_tile_counts",
+    "recoverable_tile_count", "zero_recall_classes",
 )  # fmt: skip
 
 
@@ -72,6 +74,11 @@ def print_message(message: str) -> None:
     print(message, file=sys.stderr, flush=True)
 
 
+def print_warnings(warnings: Iterable[str]) -> None:
+    for warning in warnings:
+        print_message(f"Warning: {warning}")
+
+
 def format_cell(value: Any) -> str:
     match value:
         case None:
@@ -99,6 +106,7 @@ def print_fields(fields: Mapping[str, Any]) -> None:
 
 def select_summary_fields(summary: Mapping[str, Any]) -> dict[str, Any]:
     """Return the main keys of a run's summary, and the optional ones that are not zero."""
+    summary = {**summary, "zero_recall_classes": list_zero_recall_classes(summary)}
     return {name: summary[name] for name in MAIN_SUMMARY_KEYS if name in summary} | {
         name: summary[name] for name in NONZERO_SUMMARY_KEYS if summary.get(name)
     }

@@ -24,10 +24,12 @@ from orbital_rebalancer.cli.output import (
     print_fields,
     print_json,
     print_message,
+    print_warnings,
     select_summary_fields,
 )
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
+from orbital_rebalancer.runs.class_recalls import list_recall_warnings
 
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
@@ -152,6 +154,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         print_fields(select_summary_fields(result))
         if report is not None:
             print_verdict(report)
+    print_warnings(list_recall_warnings(summary))
     if result.get("violations"):
         raise typer.Exit(EXIT_FAILURE)
     if not summary["reached_target"]:

@@ -1,5 +1,6 @@
 """The commands that read a run directory: `status`, `check` and `report`."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -12,6 +13,7 @@ from orbital_rebalancer.cli.output import (
     print_fields,
     print_json,
     print_message,
+    print_warnings,
     select_summary_fields,
 )
 
@@ -36,8 +38,11 @@ def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> No
     status = read_status(directory)
     if as_json:
         print_json(status)
+    elif "reason" in status:
+        print_fields(select_summary_fields(status))
+        print_warnings(status.get("warnings", ()))
     else:
-        print_fields(select_summary_fields(status) if "reason" in status else status)
+        print_fields(status)
     if status["state"] == "stopped":
         is_run = status["kind"] == "run"
         print_message(f"Continue it with: resume {directory}" if is_run else "Repeat its command.")
@@ -96,6 +101,9 @@ def write_html_report(
     as_json: JsonOption = False,
 ) -> None:
     """Write one self-contained HTML file for a run, a comparison or a sweep."""
+    # A notebook exports its own backend, and importing matplotlib fails if that is not installed.
+    os.environ["MPLBACKEND"] = "agg"
+
     from orbital_rebalancer.report.writer import write_report
 
     path = write_report(directory, output, figures)

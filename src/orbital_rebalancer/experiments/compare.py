@@ -26,6 +26,7 @@ from orbital_rebalancer.experiments.grid_table import (
     Row,
     build_result_row,
     count_statuses,
+    list_warnings,
     write_rows,
 )
 from orbital_rebalancer.experiments.ranking import COUNTED_STATUSES, Measurement, rank_comparison
@@ -35,6 +36,7 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     find_time_to_accuracy,
 )
+from orbital_rebalancer.runs.class_recalls import list_zero_recall_classes
 from orbital_rebalancer.runs.output_files import write_output
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, format_json
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -108,6 +110,7 @@ def run_comparison(
         "status_counts": count_statuses(rows),
         "winners": ranking.winners,
         "conclusion": f"{ranking.headline} {ranking.explanation}",
+        "warnings": list_warnings(results),
         "ratios": ratios,
         "runs": rows,
     }
@@ -161,6 +164,8 @@ def compute_ratios(
         for column in MEAN_COLUMNS:
             values = [run.summary[column] for run in runs if run.summary.get(column) is not None]
             row[f"mean_{column}"] = fmean(values) if values and is_run_target else None
+        zero_recall_count = sum(bool(list_zero_recall_classes(run.summary)) for run in runs)
+        row["zero_recall_count"] = zero_recall_count if is_run_target else None
         rows.append(row)
     return rows
 

@@ -6,6 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.experiments.grid import CellResult
+from orbital_rebalancer.runs.class_recalls import (
+    list_grid_recall_warnings,
+    list_zero_recall_classes,
+)
 from orbital_rebalancer.runs.output_files import write_output
 from orbital_rebalancer.scenario.reference import format_value
 from orbital_rebalancer.scenario.tables import write_table
@@ -24,7 +28,13 @@ def build_result_row(result: CellResult) -> Row:
     for name, value in result.summary.items():
         if not isinstance(value, list | dict) and name != "format_version":
             row.setdefault(name, value)
+    if "test_recalls" in result.summary:
+        row["zero_recall_classes"] = ";".join(list_zero_recall_classes(result.summary))
     return row | {"run_id": result.directory.name}
+
+
+def list_warnings(results: Sequence[CellResult]) -> list[str]:
+    return list_grid_recall_warnings((result.cell.labels, result.summary) for result in results)
 
 
 def write_rows(path: Path, rows: Sequence[Row]) -> None:

@@ -18,6 +18,7 @@ from orbital_rebalancer.experiments.grid import (
 from orbital_rebalancer.experiments.grid_table import (
     build_result_row,
     count_statuses,
+    list_warnings,
     write_rows,
 )
 from orbital_rebalancer.experiments.ranking import rank_sweep
@@ -92,6 +93,7 @@ def run_sweep(
         "directory": directory,
         "status_counts": count_statuses(rows),
         "conclusions": conclusions,
+        "warnings": list_warnings(results),
         "runs": rows,
     }
 

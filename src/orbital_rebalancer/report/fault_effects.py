@@ -1,105 +1,199 @@
-"""Ties each scheduled fault to the rounds that it overlapped, and to what those rounds lost."""
+"""Divides the costs in a run's summary among its scheduled faults.
 
-from typing import NamedTuple
+Invariant: every cost goes to some row, so each column of costs sums to its key of the summary.
+A cost goes in equal shares to its most specific causes, such as the faults that hit the satellite
+that bore it.
+"""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.records.history import FaultInjected
-from orbital_rebalancer.report.run_data import PHASE_NAMES, EpochData, RunData, get_active_duration
+from orbital_rebalancer.report.run_data import RunData, get_active_duration
+
+UNATTRIBUTED_KIND = "unattributed"
 
 
 class FaultEffect(NamedTuple):
-    """The first four fields are a row of a fault schedule.
+    """The first four fields are a row of a fault schedule, unless kind is UNATTRIBUTED_KIND."""
 
-    Faults that overlap one epoch have equal shares of its costs, so the columns can be summed.
-    """
-
-    time_s: float
+    time_s: float | None
     kind: str
-    target: str
-    duration_s: float
+    target: str | None
+    duration_s: float | None
     first_round: int | None
     last_round: int | None
     added_s: float
-    """Repeated collection, coordinator outage, and rounds that committed no model."""
+    """A share of the summary's recovery_s."""
     missed_update_count: float
-    """A share of the column of the same name in rounds.csv."""
     lost_tile_count: float
     shares_cost: bool
     restoration_wh: float
     """The energy of restoring the lost tiles, before and after the target."""
     restoration_s: float
-    """The time of restoring them after the target."""
+    failed_round_count: float
+    failed_energy_wh: float
+    abandoned_round_count: float
+    abandoned_energy_wh: float
+    returned_tile_count: float
+    restored_tile_count: float
+    missing_tile_count: float
+
+
+COST_NAMES = tuple(name for name in FaultEffect._fields[6:] if name != "shares_cost")
+
+
+class _CostTable:
+    """Has one row per fault, and a last one for the costs without a scheduled cause."""
+
+    def __init__(self, fault_count: int) -> None:
+        self.columns = {name: np.zeros(fault_count + 1) for name in COST_NAMES}
+        self._is_shared = np.zeros(fault_count + 1, bool)
+
+    def add_costs(self, *candidates: BoolArray, **costs: float) -> None:
+        """Divide costs equally among the first non-empty set of faults in candidates."""
+        is_cause = next((mask for mask in candidates if mask.any()), candidates[0])
+        shares = np.append(is_cause, not is_cause.any()) / max(int(is_cause.sum()), 1)
+        self.add_shares(shares, **costs)
+
+    def add_shares(self, shares: FloatArray, **costs: float) -> None:
+        for name, cost in costs.items():
+            self.columns[name] += cost * shares
+            self._is_shared |= (shares > 0) & (shares < 1) & (cost > 0)
+
+    def get_row(self, index: int) -> dict[str, Any]:
+        costs = {name: float(column[index]) for name, column in self.columns.items()}
+        return costs | {"shares_cost": bool(self._is_shared[index])}
+
+
+class _FaultCoverage:
+    """Which faults concern which period. The periods are the epochs, and the time after them."""
+
+    def __init__(self, run: RunData) -> None:
+        self._run, self._times_s = run, run.times_s
+        self.starts_s = np.array([fault.time_s for fault in run.faults])
+        self.is_disk = np.array([fault.kind.endswith("_disk") for fault in run.faults], bool)
+        self.is_target = np.zeros((len(run.faults), run.satellite_count + 1), bool)
+        """As [fault, satellite]. The last column is the coordinator."""
+        self.is_active, self.is_affecting = np.zeros(
+            (2, len(run.faults), len(run.epochs) + 1), bool
+        )
+        """As [fault, period]. A fault affects the periods until its targets can train again."""
+        for index, fault in enumerate(run.faults):
+            satellites = [target for target in fault.targets if target < run.satellite_count]
+            self.is_target[index, satellites] = True
+            self.is_target[index, -1] = fault.includes_coordinator
+            bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
+            first, last = (np.searchsorted(self._times_s, bounds_s, "right") - 1).tolist()
+            self.is_active[index, first : last + 1] = True
+            last = self._find_last_affected_period(first, last, satellites, self.is_disk[index])
+            self.is_affecting[index, first : last + 1] = True
+
+    def _find_last_affected_period(
+        self, first: int, last: int, satellites: list[int], is_disk: bool
+    ) -> int:
+        if is_disk:
+            last = max([last, *(self._find_loss_period(first, index) for index in satellites)])
+        for epoch in self._run.epochs[last:]:
+            # The log has a disk fault's lost tiles only after the satellite's next report.
+            is_affected = epoch.is_unavailable | (~epoch.reported & is_disk)
+            if not (satellites := [index for index in satellites if is_affected[index]]):
+                break
+            last += 1
+        return last
+
+    def _find_loss_period(self, first: int, satellite: int) -> int:
+        """Return the period of the satellite's next report after first, if it has new losses.
+
+        Otherwise return first. The report in that period can precede the fault.
+        """
+        epochs = self._run.epochs
+        for index in range(first + 1, len(epochs)):
+            if epochs[index].reported[satellite]:
+                return index if epochs[index].lost_tile_counts[satellite] else first
+        return len(epochs) if self._run.later_lost_tile_counts[satellite] else first
+
+    def list_disruptions(self, period: int) -> Iterator[BoolArray]:
+        """Yield the possible causes of a recovery or a fork in period, the most specific first."""
+        recent = slice(max(period - 1, 0), period + 1)
+        leaders = [-1 if row.leader is None else row.leader for row in self._run.epochs[recent]]
+        yield np.any(self.is_active[:, recent], axis=1) & self.is_target[:, leaders].any(axis=1)
+        yield self.is_active[:, period]
+        yield self.is_affecting[:, period]
 
 
 def list_fault_effects(run: RunData) -> list[FaultEffect]:
-    """Return one row per fault, in time order."""
-    times_s = run.times_s
-    spans = [_find_epochs(run, times_s, fault) for fault in run.faults]
-    # Only a disk fault has a share of the lost tiles.
-    weights = [np.array([1, 1, fault.kind.endswith("_disk")]) for fault in run.faults]
-    # The last row is for the time after the last epoch.
-    weight_sums = np.zeros((len(run.epochs) + 1, 3))
-    for span, weight in zip(spans, weights, strict=True):
-        weight_sums[span] += weight
-    costs = np.array([*map(_get_costs, run.epochs), (0, 0, run.later_lost_tile_counts.sum())])
-    shares = costs / np.maximum(weight_sums, 1)
-    round_numbers = np.cumsum([1, *(epoch.contributor_count > 0 for epoch in run.epochs)])[:-1]
-    summary, effects = run.summary, []
-    for fault, span, weight in zip(run.faults, spans, weights, strict=True):
-        numbers = round_numbers[span].tolist() or [None]
-        added_s, update_count, tile_count = (weight * shares[span].sum(axis=0)).tolist()
+    """Return one row per fault in time order, and one for the costs that no fault explains."""
+    coverage, table = _FaultCoverage(run), _CostTable(len(run.faults))
+    _add_epoch_costs(run, coverage, table)
+    _add_fork_costs(run, coverage, table)
+    _add_tile_costs(run, coverage, table)
+    round_numbers = np.cumsum([1, *(epoch.contributor_count > 0 for epoch in run.epochs)])
+    is_in_round = round_numbers < round_numbers[-1]
+    effects = []
+    for index, fault in enumerate(run.faults):
+        numbers = round_numbers[coverage.is_affecting[index] & is_in_round].tolist() or [None]
         schedule_row = fault.time_s, fault.kind, _format_target(run, fault), fault.duration_s
-        is_shared = bool((weight * (shares[span] < costs[span])).any())
-        lost_share = tile_count / max(float(costs[:, 2].sum()), summary["restored_tile_count"], 1)
-        restoration = lost_share * run.restoration_wh, lost_share * summary["restoration_s"]
-        effects.append(
-            FaultEffect(
-                *schedule_row,
-                numbers[0],
-                numbers[-1],
-                added_s,
-                update_count,
-                tile_count,
-                is_shared,
-                *restoration,
-            )
-        )
+        effects.append(FaultEffect(*schedule_row, numbers[0], numbers[-1], **table.get_row(index)))
+    if max((costs := table.get_row(-1)).values()) > 1e-9:
+        effects.append(FaultEffect(None, UNATTRIBUTED_KIND, None, None, None, None, **costs))
     return effects
 
 
-def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> slice:
-    """Return the epochs from the fault's start until it has ended and its targets can train."""
-    bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
-    first, last = (np.searchsorted(times_s, bounds_s, "right") - 1).tolist()
-    satellites = [target for target in fault.targets if target < run.satellite_count]
-    if fault.kind.endswith("_disk"):
-        last = max([last, *(_find_loss_epoch(run, first, index) for index in satellites)])
-    for epoch in run.epochs[last:]:
-        # The log has a disk fault's lost tiles only after the satellite's next report.
-        is_affected = epoch.is_unavailable | (~epoch.reported & fault.kind.endswith("_disk"))
-        if not (satellites := [index for index in satellites if is_affected[index]]):
-            break
-        last += 1
-    return slice(first, last + 1)
+def _add_epoch_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:
+    for period, epoch in enumerate(run.epochs):
+        table.add_costs(
+            *coverage.list_disruptions(period),
+            added_s=epoch.recovery_s,
+            failed_round_count=epoch.has_failed,
+            failed_energy_wh=epoch.failed_energy_wh,
+        )
+        is_active, is_affecting = coverage.is_active[:, period], coverage.is_affecting[:, period]
+        is_direct = coverage.is_target[:, :-1][:, epoch.is_missed] & is_affecting[:, None]
+        for mask, count in zip(*np.unique(is_direct.T, axis=0, return_counts=True), strict=True):
+            table.add_costs(mask, is_active, is_affecting, missed_update_count=count)
 
 
-def _find_loss_epoch(run: RunData, first: int, satellite: int) -> int:
-    """Return the index of the satellite's next report after epoch first, if it has new losses.
+def _add_fork_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:
+    """An abandoned epoch counts for the period in which its fork left the committed chain."""
+    numbers = [epoch.number for epoch in run.epochs]
+    for row in run.uncommitted_epochs:
+        if row.is_abandoned:
+            period = int(np.searchsorted(numbers, row.base_epoch, "right"))
+            table.add_costs(
+                *coverage.list_disruptions(period),
+                coverage.is_active[:, period:].any(axis=1) & (coverage.starts_s <= row.end_s),
+                abandoned_round_count=row.has_round,
+                abandoned_energy_wh=row.energy_wh - row.energy_after_target_wh,
+            )
 
-    Otherwise return first. The report in that epoch can precede the fault.
-    """
-    for index in range(first + 1, len(run.epochs)):
-        if run.epochs[index].reported[satellite]:
-            return index if run.epochs[index].lost_tile_counts[satellite] else first
-    return len(run.epochs) if run.later_lost_tile_counts[satellite] else first
 
-
-def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
-    has_failed = not epoch.contributor_count and epoch.trainer_count > 0
-    added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
-    return added_s + epoch.outage_s, epoch.missed_update_count, int(epoch.lost_tile_counts.sum())
+def _add_tile_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:
+    """What became of a satellite's lost tiles is divided like those losses."""
+    tiles, summary = run.tiles, run.summary
+    losses = np.array([*(row.lost_tile_counts for row in run.epochs), run.later_lost_tile_counts])
+    ends_s = np.append(run.times_s[1:], np.inf)
+    for period, satellite in np.argwhere(losses).tolist():
+        is_damaging = coverage.is_disk & coverage.is_target[:, satellite]
+        share = losses[period, satellite] / tiles.lost_tile_count[satellite]
+        table.add_costs(
+            is_damaging & coverage.is_affecting[:, period],
+            is_damaging & (coverage.starts_s <= ends_s[period]),  # A read can find it much later.
+            lost_tile_count=losses[period, satellite],
+            returned_tile_count=share * tiles.returned_tile_count[satellite],
+            restored_tile_count=share * tiles.restored_tile_count[satellite],
+            missing_tile_count=share * run.missing_counts[satellite],
+        )
+    costs = {"restoration_wh": run.restoration_wh, "restoration_s": summary["restoration_s"]}
+    weight_name = "restored_tile_count" if summary["restored_tile_count"] else "lost_tile_count"
+    weights = table.columns[weight_name]
+    if weights.any():
+        table.add_shares(weights / weights.sum(), **costs)
+    else:  # The epochs after the target only polled the satellites.
+        table.add_costs(coverage.is_affecting[:, -1], **costs)
 
 
 def _format_target(run: RunData, fault: FaultInjected) -> str:

@@ -59,14 +59,14 @@ def _label_classes(run: RunData, figure: Figure, axes: Axes) -> None:
 
 
 def draw_receivers(run: RunData, figure: Figure) -> None:
-    """Draw the satellites that received the most tiles, against the mean of all receivers."""
-    axes, counts = figure.subplots(), run.received_counts
+    """Draw the satellites that received the most tiles from others, against the mean."""
+    axes, counts = figure.subplots(), run.tiles.received_tile_count
     order = np.argsort(-counts, kind="stable")[: min(RANKING_LENGTH, np.count_nonzero(counts))]
     axes.barh(range(len(order)), counts[order], 0.7, color=style.VERMILION)
     label = f"Mean of the {np.count_nonzero(counts):,} receivers"
     axes.axvline(float(counts[counts > 0].mean()), color=style.INK, lw=0.9, ls="--", label=label)
     names = [style.format_label(run.node_names[index]) for index in order]
-    _format_ranking(axes, names, "Tiles received")
+    _format_ranking(axes, names, "Tiles received from satellites")
     axes.set_ylabel("Busiest receivers")
     style.add_legend(figure)
 

@@ -29,6 +29,7 @@ class GridRun(NamedTuple):
 
     labels: dict[str, Any]
     row: Row
+    summary: dict[str, Any]
     times_s: FloatArray
     accuracies: FloatArray
     scenario: Scenario | None
@@ -68,7 +69,9 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
         labels = {
             name: str(row[name]) if isinstance(row[name], dict) else row[name] for name in labels
         }
-        runs.append(GridRun(labels, row, times_s, accuracies, scenario, predicted_s))
+        runs.append(
+            GridRun(labels, row, result.summary, times_s, accuracies, scenario, predicted_s)
+        )
     return runs
 
 

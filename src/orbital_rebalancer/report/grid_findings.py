@@ -22,6 +22,7 @@ from orbital_rebalancer.report.content import (
 )
 from orbital_rebalancer.report.grid_data import GridRun, group_runs, list_axes
 from orbital_rebalancer.report.scenario_text import list_job_properties
+from orbital_rebalancer.runs.class_recalls import list_grid_recall_warnings
 
 MAX_DESCRIBED_SETTING_COUNT = 6
 STATUS_CAVEATS = {
@@ -41,6 +42,10 @@ def build_badge(runs: Sequence[GridRun]) -> Badge:
     verdicts = [run.row["verdict"] for run in runs]
     if incomplete_count := verdicts.count("incomplete"):
         problems.append(f"{incomplete_count:,} incomplete")
+    if count := sum(
+        run.row["status"] == "reached" and bool(run.row.get("zero_recall_classes")) for run in runs
+    ):
+        problems.append(f"{count:,} with a recall of 0")
     # Release 0.1.0 recorded no verdict: a run without a violation had passed.
     passed_count = counts.get("reached", 0) + counts.get("missed", 0) - incomplete_count
     text = f"Check passed on {passed_count:,} of {len(runs):,} runs"
@@ -106,6 +111,7 @@ def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
 def list_caveats(runs: Sequence[GridRun]) -> list[str]:
     statuses = {run.row["status"] for run in runs}
     caveats = [text for status, text in STATUS_CAVEATS.items() if status in statuses]
+    caveats += list_grid_recall_warnings((run.labels, run.summary) for run in runs)
     if count := sum(run.row["verdict"] == "incomplete" for run in runs):
         caveats.append(f"Tiles or evidence are missing in {format_count(count, 'plotted run')}.")
     if count := sum(bool(run.row.get("unscheduled_fault_count")) for run in runs):

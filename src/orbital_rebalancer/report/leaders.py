@@ -40,10 +40,13 @@ def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
     answer = " and ".join(leaders + ["the ground"] * ("ground" in names))
     detail = (
         f"The ground committed {format_count(summary['round_count'], 'round')} in "
-        f"{format_count(len(run.rounds), 'model version')}."
+        f"{format_count(len(run.versions), 'model version')}."
     )
     if abandoned_count := summary["abandoned_round_count"]:
-        detail += f" It abandoned {format_count(abandoned_count, 'round')} of other forks."
+        detail += (
+            f" It abandoned {format_count(abandoned_count, 'round')} of other forks, which took "
+            f"{format_number(summary['abandoned_energy_wh'])} Wh."
+        )
     if surplus_count := summary["surplus_round_count"]:
         detail += f" The job ended with {format_count(surplus_count, 'round')} undelivered."
     if energy_wh := summary["energy_after_target_wh"]:

@@ -75,8 +75,9 @@ def build_map_data(run: RunData, layout: MapLayout) -> dict[str, Any]:
         "stepS": layout.step_s,
         "endS": run.end_s,
         "initialS": find_busiest_time(run)[1],
+        "epochs": [epoch.number for epoch in epochs],
         "epochEndsS": [epoch.end_s for epoch in epochs],
-        "versions": [(row.mission_time_s, row.validation_accuracy) for row in run.rounds],
+        "versions": [(row.mission_time_s, row.validation_accuracy) for row in run.versions],
         "leaders": [epoch.leader for epoch in epochs],
         "movedTileCounts": [epoch.moved_tile_count for epoch in epochs],
         "faults": [

@@ -56,7 +56,8 @@ def draw_map(run: RunData, positions_deg: FloatArray, is_geographic: bool, figur
     ):
         axes.plot(*points.T, marker, ms=size, color=color, mec=style.INK, mew=0.2, label=label)
     axes.set(xlim=(-180, 180), ylim=(-90, 90), aspect="equal")
-    axes.set_title(f"Epoch {epoch_index + 1}, mission time {time_s:,.0f} s")
+    epoch = f"Epoch {run.epochs[epoch_index].number}" if run.epochs else "No epoch"
+    axes.set_title(f"{epoch}, mission time {time_s:,.0f} s")
     axes.grid(False)
     style.add_legend(figure)
 

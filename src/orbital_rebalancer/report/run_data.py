@@ -1,5 +1,9 @@
-"""What the report shows of a run, read from the run directory alone."""
+"""What the report shows of a run, read from the run directory alone.
 
+Every total comes from the run's account, so the tables add up to RunData.summary.
+"""
+
+import math
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -10,49 +14,55 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.runs.account.tile_account import compute_tile_flows
+from orbital_rebalancer.runs.account.energy_account import compute_failed_energy
+from orbital_rebalancer.runs.account.run_account import ACCOUNT_KEYS, RunAccount
+from orbital_rebalancer.runs.account.tile_account import TileFlows, compute_tile_flows
+from orbital_rebalancer.runs.account.time_account import Period
 from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.epoch_costs import find_emptied_satellites, find_missed_updates
 from orbital_rebalancer.runs.fault_history import read_injected_faults
-from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
+from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary
-from orbital_rebalancer.runs.log_tables import RoundRow
+from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
     LinkSeries,
-    SatelliteColumns,
-    compute_satellite_columns,
     sum_link_columns,
 )
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
 from orbital_rebalancer.scenario.schema import Scenario
 
-PHASE_NAMES = ("distribution", "training", "collection", "recovery", "uncommitted")
 NO_LINKS = LinkColumns._make([np.empty(0, np.int64)] * 3 + [np.empty(0)] * 4)
+_DERIVED_KEYS = (*ACCOUNT_KEYS, "missing_tile_counts")
+"""The report takes these from the records, even if summary.json has other values."""
 
 
 class EpochData(NamedTuple):
-    """One committed epoch."""
+    """One committed epoch up to the result."""
 
+    number: int
+    """As in the log. The committed chain skips the numbers of other forks."""
     start_s: float
     end_s: float
     leader: int | None
     """The satellite that planned the epoch, or None for the ground."""
-    phases_s: FloatArray
-    """The epoch's duration, split by PHASE_NAMES."""
+    recovery_s: float
+    has_failed: bool
+    failed_energy_wh: float
     levels_wh: FloatArray
     min_levels_wh: FloatArray
     reported: BoolArray
     silent: BoolArray
     is_unavailable: BoolArray
     """Satellites that are silent, or have lost all of their tiles."""
+    is_missed: BoolArray
+    """Satellites whose updates the round lacks."""
     trainer_count: int
     """Satellites that were planned to train."""
     contributor_count: int
     """0 if the epoch completed no round."""
-    missed_update_count: int
     lost_tile_counts: IntArray
     """The losses that each satellite reported for the first time."""
     moved_tile_count: int
@@ -61,8 +71,6 @@ class EpochData(NamedTuple):
     """The links that delivered tiles crossed."""
     busy_s: FloatArray
     """Scheduled link time: tiles between satellites, models between satellites, ground links."""
-    outage_s: float = 0.0
-    """See LoggedEpoch."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -71,6 +79,8 @@ class RunData:
 
     scenario: Scenario
     summary: dict[str, Any]
+    outdated_keys: list[str]
+    """The keys for which summary.json has another value than summary."""
     node_names: tuple[str, ...]
     class_names: tuple[str, ...]
     world: WorldRecord
@@ -83,11 +93,9 @@ class RunData:
     """Tiles held, as [satellite, class]."""
     final_counts: IntArray
     """After the last commit, without the missing tiles."""
-    sent_counts: IntArray
-    """Tiles by satellite, including the handoffs after the target."""
-    received_counts: IntArray
-    receiver_count: int
-    """Satellites that received tiles from another satellite."""
+    tiles: TileFlows
+    """Including the epochs after the result."""
+    missing_counts: IntArray
     later_lost_tile_counts: IntArray
     """The losses that each satellite first reported after the last of epochs, or never."""
     restoration_wh: float
@@ -97,8 +105,12 @@ class RunData:
     forecast: dict[str, Any]
     """forecast.json, or {} if the run has none."""
     epochs: list[EpochData]
+    periods: list[Period]
+    """One for each of epochs, and one for the rest of the mission time."""
+    epoch_rows: list[EpochRow]
     uncommitted_epochs: list[UncommittedEpoch]
     rounds: list[RoundRow]
+    versions: list[RoundRow]
     move_reasons: list[MoveReason]
     faults: list[FaultInjected]
 
@@ -120,53 +132,51 @@ def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
     reader, world = LogReader(directory), read_world(directory)
     stored_summary = read_json(directory.summary) if directory.summary.exists() else {}
-    genesis, tables, link_series = reader.genesis, LogSummary(reader), LinkSeries(directory)
+    genesis, log_summary, link_series = reader.genesis, LogSummary(reader), LinkSeries(directory)
+    account, batteries = log_summary.account, BatterySeries(reader, world)
     epochs, move_reasons, link_totals = [], [], NO_LINKS
-    batteries = BatterySeries(reader, world)
-    sent_counts, received_counts, lost_counts = np.zeros((3, len(genesis.initial_counts)), np.int64)
     for record in reader.read_records():
-        tables.add_record(record)
-        if not isinstance(record, LoggedEpoch):
-            continue
-        flows = compute_tile_flows(record)
-        sent_counts += flows.sent_tile_count
-        received_counts += flows.received_tile_count + flows.restored_tile_count
-        if not record.is_in_results:
-            lost_counts += _count_new_losses(record)
-            continue
-        satellites = compute_satellite_columns(record, batteries)
-        links = link_series.compute_columns(record)
-        link_totals = sum_link_columns([link_totals, links])
-        move_reasons.append(record.plans[0].schedule.move_reason)
-        epochs.append(_summarize_epoch(record, satellites, links, genesis.initial_counts))
-    final_counts = tables.find_missing_tiles().ownership.counts[0]
-    lost_counts += (tables.final.ownership.counts[0] - final_counts).sum(axis=1)  # never reported
-    # The summary of an earlier format lacks some keys.
-    summary = tables.build_summary() | stored_summary
-    contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
-    moves = [row for row in tables.transfers if row.source not in stations]
+        log_summary.add_record(record)
+        if isinstance(record, LoggedEpoch) and record.is_in_results:
+            links = link_series.compute_columns(record)
+            link_totals = sum_link_columns([link_totals, links])
+            move_reasons.append(record.plans[0].schedule.move_reason)
+            epochs.append(
+                _summarize_epoch(record, account, batteries, links, genesis.initial_counts)
+            )
+    derived_summary = log_summary.build_summary()
+    summary = (
+        derived_summary | stored_summary | {key: derived_summary[key] for key in _DERIVED_KEYS}
+    )
+    ownership, end_s = log_summary.find_missing_tiles().ownership, _get_end_time(summary)
+    tiles = account.tiles.compute_totals(log_summary.final.ownership, ownership)
+    contacts = read_contacts(directory)
     return RunData(
         scenario=reader.scenario,
         summary=summary,
+        outdated_keys=[
+            key for key, value in stored_summary.items() if not _is_equal(value, summary[key])
+        ],
         node_names=genesis.node_names,
         class_names=genesis.class_names,
         world=world,
-        contacts=contacts[(contacts["start_s"] < _get_end_time(summary)) & (contacts["end_s"] > 0)],
-        link_totals=link_totals,
+        contacts=contacts[(contacts["start_s"] < end_s) & (contacts["end_s"] > 0)],
+        link_totals=sum_link_columns([link_totals, link_series.compute_last_columns(end_s)]),
         parcel_hops=link_series.parcel_hops,
         initial_counts=genesis.initial_counts,
-        final_counts=final_counts,
-        sent_counts=sent_counts,
-        received_counts=received_counts,
-        receiver_count=len({row.target for row in moves if row.tile_count}),
-        later_lost_tile_counts=lost_counts,
-        restoration_wh=tables.account.energy.restoration_hop_wh
-        + tables.account.energy.restoration_epoch_wh,
-        lowest_levels_wh=tables.compute_lowest_levels(),
+        final_counts=ownership.counts[0],
+        tiles=tiles,
+        missing_counts=ownership.counts[1].sum(axis=1),
+        later_lost_tile_counts=tiles.lost_tile_count - sum(row.lost_tile_counts for row in epochs),
+        restoration_wh=account.energy.restoration_hop_wh + account.energy.restoration_epoch_wh,
+        lowest_levels_wh=log_summary.compute_lowest_levels(),
         forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,
-        uncommitted_epochs=list_uncommitted_epochs(reader, world),
-        rounds=tables.rounds,
+        periods=account.periods,
+        epoch_rows=account.epochs,
+        uncommitted_epochs=account.uncommitted_epochs,
+        rounds=account.rounds,
+        versions=account.versions,
         move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
         faults=read_injected_faults(directory) if summary["fault_count"] else [],
     )
@@ -182,44 +192,42 @@ def _get_end_time(summary: dict[str, Any]) -> float:
     return float(summary["mission_time_s"]) or 1.0
 
 
+def _is_equal(first: object, second: object) -> bool:
+    if isinstance(first, int | float) and isinstance(second, int | float):
+        return math.isclose(first, second, rel_tol=1e-6, abs_tol=1e-5)
+    return first == second
+
+
 def _summarize_epoch(
-    epoch: LoggedEpoch, satellites: SatelliteColumns, links: LinkColumns, initial_counts: IntArray
+    epoch: LoggedEpoch,
+    account: RunAccount,
+    batteries: BatterySeries,
+    links: LinkColumns,
+    initial_counts: IntArray,
 ) -> EpochData:
-    commit, outcome = epoch.commit, epoch.commit.get_round()
+    """epoch is the last one that account has taken."""
+    commit, row = epoch.commit, account.epochs[-1]
+    levels_wh, min_levels_wh = batteries.compute_levels(commit)
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
     times_s = np.stack([links.tiles_s, links.models_s])
     return EpochData(
-        start_s=epoch.previous.time_s,
-        end_s=commit.time_s,
+        number=row.epoch,
+        start_s=row.start_s,
+        end_s=row.mission_time_s,
         leader=epoch.plans[0].schedule.leader,
-        phases_s=_split_duration(epoch),
-        levels_wh=satellites.battery_wh.copy(),  # a view would keep the whole log entry in memory
-        min_levels_wh=satellites.min_battery_wh.copy(),
+        recovery_s=account.epoch_periods[-1].parts.recovery_s,
+        has_failed=row.has_failed,
+        failed_energy_wh=compute_failed_energy(epoch),
+        levels_wh=levels_wh.copy(),  # a view would keep the whole log entry in memory
+        min_levels_wh=min_levels_wh.copy(),
         reported=commit.reported.copy(),
         silent=commit.silent.copy(),
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
+        is_missed=find_missed_updates(epoch, initial_counts),
         trainer_count=len(epoch.plans[0].schedule.training),
-        contributor_count=len(outcome.contributions) if outcome else 0,
-        missed_update_count=int(find_missed_updates(epoch, initial_counts).sum()),
-        outage_s=epoch.outage_s,
-        lost_tile_counts=_count_new_losses(epoch),
+        contributor_count=row.contributor_count,
+        lost_tile_counts=compute_tile_flows(epoch).lost_tile_count,
         moved_tile_count=epoch.committed.moved_tile_count,
         flows=LinkColumns._make(column[links.tile_count > 0] for column in links),
         busy_s=np.append(times_s @ ~is_ground, times_s[:, is_ground].sum()),
     )
-
-
-def _count_new_losses(epoch: LoggedEpoch) -> IntArray:
-    """A satellite repeats a loss in every report until the tile is restored."""
-    before, lost = epoch.previous.ownership, epoch.commit.lost
-    after = before.assign_ranges(lost, lost["satellite"], True)
-    return np.asarray((after.counts[1] - before.counts[1]).sum(axis=1))
-
-
-def _split_duration(epoch: LoggedEpoch) -> FloatArray:
-    """Split the epoch at the mean training start and end, and at the first deadline."""
-    start_s, end_s, schedule = epoch.previous.time_s, epoch.commit.time_s, epoch.plans[0].schedule
-    if epoch.commit.get_round() is None:
-        return np.array([0, 0, 0, 0, end_s - start_s])
-    training_s = schedule.training["start_s"].mean(), schedule.training["end_s"].mean()
-    return np.diff([start_s, *training_s, schedule.deadline_s, end_s, end_s])

@@ -15,9 +15,9 @@ from orbital_rebalancer.report.content import (
     format_number,
     format_share,
 )
-from orbital_rebalancer.report.fault_effects import FaultEffect
 from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
+from orbital_rebalancer.runs.class_recalls import list_recall_warnings, list_zero_recall_classes
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 PROMISES = {
@@ -37,8 +37,6 @@ UNMOVED_DETAILS = {
     "planned": "The planner moves tiles only if it predicts that they save more than they cost.",
 }
 MIN_PREDICTED_RATIO = 1.1
-LOW_RECALL = 0.5
-"""A class whose test recall is below this share of the test accuracy is named."""
 
 
 def build_badge(run: RunData, check: dict[str, Any] | None) -> Badge:
@@ -48,6 +46,8 @@ def build_badge(run: RunData, check: dict[str, Any] | None) -> Badge:
         problems.append("Target missed" if _is_finished(run) else "Unfinished")
     if missing_count := _count_missing_tiles(run, check):
         problems.append(f"{format_count(missing_count, 'tile')} missing")
+    if class_count := len(list_zero_recall_classes(summary)):
+        problems.append(f"Recall 0 in {class_count:,} {'class' if class_count == 1 else 'classes'}")
     state: State = "warning"
     if check is None:
         text = "Not checked"
@@ -93,7 +93,9 @@ def describe_target(run: RunData) -> Finding:
         )
     time = format_duration(summary["mission_time_s"])
     if summary["reached_target"]:
-        scores = ", ".join(f"{row.validation_accuracy:.1%}" for row in run.rounds[-TARGET_STREAK:])
+        scores = ", ".join(
+            f"{row.validation_accuracy:.1%}" for row in run.versions[-TARGET_STREAK:]
+        )
         detail = f"{rule}; the last ones scored {scores}.{test}"
         return Finding("Target", f"Reached after {time} of mission time.", detail, "passed")
     if not _is_finished(run):
@@ -109,12 +111,13 @@ def describe_moves(run: RunData) -> Finding:
     if not tile_count:
         return Finding("Moved", "No tiles.", UNMOVED_DETAILS.get(summary["policy"], ""))
     reason = " The table move-reasons lists what the planner requested." * bool(run.move_reasons)
+    receiver_count = int((run.tiles.received_tile_count > 0).sum())
     size = format_bytes(tile_count * run.scenario.data.tile_bytes)
     return Finding(
         "Moved",
         f"{format_count(tile_count, 'tile')} ({size}),",
         f"{format_share(tile_count, summary['tile_count'])} of all tiles, to "
-        f"{format_count(run.receiver_count, 'satellite')}. Counting every hop, "
+        f"{format_count(receiver_count, 'satellite')}. Counting every hop, "
         f"they put {format_bytes(summary['moved_bits'] / 8)} on the links and took "
         f"{format_number(energy_wh)} Wh, {format_share(energy_wh, summary['energy_wh'])} of the "
         f"job's energy.{reason}",
@@ -131,8 +134,8 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     policy, subject = ("none", "Moving nothing") if has_moved else ("full", "Balancing all data")
     forecasts = {time.policy: time for time in times if time.source == "predicted"}
     other, own = forecasts.get(policy), forecasts.get(run.summary["policy"])
-    contender = run.summary["policy"] if has_moved else "planned"
-    advice = f"To measure it, use compare --policies {contender},none."
+    policies = _select_compared_policies(run.summary["policy"], has_moved)
+    advice = f"To measure it, use compare --policies {policies}."
     if other is None or own is None:
         return Finding(label, "Not known.", f"There is no forecast to compare with. {advice}")
     time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
@@ -169,6 +172,13 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     return Finding(label, answer, f"{forecast}; {outcome}. {advice}")
 
 
+def _select_compared_policies(policy: str, has_moved: bool) -> str:
+    """Return policies that give different jobs. One that moved nothing is the same as none."""
+    if has_moved or policy == "free":
+        return f"{policy},none"
+    return "none,planned,full" if policy in ("none", "full") else f"{policy},full"
+
+
 def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Finding]:
     margin_wh = format_number(run.summary["min_reserve_margin_wh"])
     margin = f"The smallest margin within the mission time was {margin_wh} Wh."
@@ -178,13 +188,48 @@ def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Findin
         if state != "passed":
             statement = f"The promise: {statement[0].lower()}{statement[1:]}"
         detail = f"{statement} {margin}" if key == "P4" and state == "passed" else statement
+        if key == "P1" and run.summary["lost_tile_count"]:
+            detail += f" {_describe_lost_tiles(run)}"
+        if key == "P1" and check and check["promises"][key] == "incomplete":
+            answer = _describe_incomplete_ownership(_count_missing_tiles(run, check))
         findings.append(Finding(f"{key} {name}", answer, detail, state))
     return findings
 
 
-def list_caveats(
-    run: RunData, check: dict[str, Any] | None, effects: Sequence[FaultEffect]
-) -> list[str]:
+def _describe_incomplete_ownership(missing_count: int) -> str:
+    if not missing_count:
+        return PROMISE_ANSWERS["incomplete"][0]
+    return f"No violation, but the satellites lack {format_count(missing_count, 'tile')}."
+
+
+def _describe_lost_tiles(run: RunData) -> str:
+    summary = run.summary
+    return (
+        f"Of {format_count(summary['lost_tile_count'], 'lost tile')}, "
+        f"{summary['returned_tile_count']:,} returned from intact copies on satellites, "
+        f"{summary['restored_tile_count']:,} were restored from the ground and "
+        f"{run.missing_counts.sum():,} are missing."
+    )
+
+
+def describe_faults(run: RunData) -> str:
+    """Return the totals of the table fault-effects."""
+    summary = run.summary
+    text = (
+        f"The run had {format_count(len(run.faults), 'scheduled fault')}. Recovery took "
+        f"{format_number(summary['recovery_s'])} s, and the rounds lack "
+        f"{format_count(summary['missed_update_count'], 'update')}."
+    )
+    if energy_wh := summary["failed_energy_wh"] + summary["abandoned_energy_wh"]:
+        text += (
+            f" {format_count(summary['failed_round_count'], 'failed round')} and "
+            f"{format_count(summary['abandoned_round_count'], 'abandoned round')} took "
+            f"{format_number(energy_wh)} Wh."
+        )
+    return text
+
+
+def list_caveats(run: RunData, check: dict[str, Any] | None) -> list[str]:
     """Return everything that qualifies the result, the most serious first."""
     summary, scenario, caveats = run.summary, run.scenario, []
     for key, subject in (("links", "the link schedule"), ("records", "the run's own records")):
@@ -196,6 +241,7 @@ def list_caveats(
             advice = "They cannot be restored, because ground.archive is false."
         tiles = format_count(missing_count, "tile")
         caveats.append(f"The satellites lack {tiles} that they own. {advice}")
+    caveats += list_recall_warnings(summary)
     if scenario.cluster.etcd_endpoints and scenario.cluster.standby_count and not _is_finished(run):
         caveats.append(
             "A standby on another host may have committed later rounds. Use status to read them."
@@ -207,19 +253,16 @@ def list_caveats(
             f"The machines had {format_count(fault_count, 'unscheduled fault')}, so the same seed "
             "may give another result."
         )
-    if effects:
-        caveats.append(
-            f"The run had {format_count(len(effects), 'scheduled fault')}. Recovery took "
-            f"{format_number(sum(effect.added_s for effect in effects))} s, and the rounds "
-            f"lack {format_count(summary['missed_update_count'], 'update')}."
-        )
+    if run.faults:
+        caveats.append(describe_faults(run))
     caveats += explain_forecast_error(run) + compare_ground_training(run)
     if silent_count := len(summary["silent_satellites"]):
         caveats.append(f"{format_count(silent_count, 'satellite')} did not answer at the end.")
-    if recalls := summary["test_recalls"]:
-        name = min(recalls, key=recalls.get)
-        if recalls[name] < LOW_RECALL * summary["test_accuracy"]:
-            caveats.append(f"The test recall of the class {name} is only {recalls[name]:.0%}.")
+    if run.outdated_keys:
+        caveats.append(
+            f"summary.json has other values for {', '.join(run.outdated_keys)}. This page shows "
+            "those that the run's records give today."
+        )
     if scenario.data.source == "synthetic":
         caveats.append(SYNTHETIC_CAVEAT)
     if scenario.training.initial_model:

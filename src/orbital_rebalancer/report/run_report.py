@@ -48,9 +48,14 @@ from orbital_rebalancer.report.run_statistics import (
 )
 from orbital_rebalancer.report.scenario_text import list_job_properties
 from orbital_rebalancer.report.style import Drawing, render_figures
-from orbital_rebalancer.report.time_findings import describe_time_use
+from orbital_rebalancer.report.time_findings import (
+    TimeByCause,
+    compare_with_forecast,
+    describe_time_use,
+    list_times_by_cause,
+)
 from orbital_rebalancer.runs.forks import UncommittedEpoch
-from orbital_rebalancer.runs.log_tables import RoundRow
+from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 
 SECTION_TEXTS = {
@@ -60,12 +65,13 @@ SECTION_TEXTS = {
         "fault-free predictions from the initial state, with 90% intervals. Other policies were "
         "not run here; the compare command measures them.",
     ),
+    "time-use": ("Time by cause", ""),
     "round-time": (
         "Rounds",
-        "The duration of each round, its causes, and the satellites whose updates each "
-        "round contains. A round's recovery is repeated collection and coordinator outage. An "
-        "epoch is one plan and its commit; one without a round waits, only moves tiles, or fails. "
-        "The total for fault recovery includes the epochs that failed.",
+        "The duration of each round, and the satellites whose updates it contains. A round "
+        "includes the time since the previous one: epochs that waited, only moved tiles or failed, "
+        "and any outage or change of the leader. An epoch is one plan and its commit. A version is "
+        "a round whose model the ground has evaluated.",
     ),
     "leaders": (
         "Leaders",
@@ -89,15 +95,17 @@ SECTION_TEXTS = {
         "for which a link direction was open. It includes hops that a fault prevented.",
     ),
     "battery": (
-        "Battery levels",
-        "Levels of all satellites against the reserve, which no satellite may fall below.",
+        "Energy",
+        "Levels of all satellites against the reserve, which no satellite may fall below. The "
+        "table energy-use divides the energy above the idle load by its use.",
     ),
     "faults": (
         "Faults",
-        "A fault affects the rounds from its start until it has ended and its targets can "
-        "train. added_s is those rounds' repeated collection, outage and failed attempts; it omits "
-        "any further rounds that missed updates made necessary. Faults that overlap share a cost "
-        "equally. A silent satellite is one that missed its last plan.",
+        "A fault affects the rounds from its start until it has ended and its targets can train. "
+        "added_s is its part of the fault recovery; it omits any further rounds that missed "
+        "updates made necessary. Each cost goes to the faults that hit the leader or satellite "
+        "that bore it, or else in equal shares to those that were active. A silent satellite is "
+        "one that missed its last plan.",
     ),
 }
 
@@ -130,11 +138,12 @@ def build_run_report(
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
     drawing = {"time-to-target": partial(training_figures.draw_time_to_target, times)}
     figures["accuracy"] |= render_figures({"accuracy": drawing}, figure_format)["accuracy"]
+    notes = {"map": map_notice, "time-use": compare_with_forecast(run)}
     sections = [
         Section(
             name,
             title,
-            caption + map_notice * (name == "map"),
+            caption + notes.get(name, ""),
             figures[name],
             tables.get(name, ()),
             map_data if name == "map" else None,
@@ -164,7 +173,7 @@ def build_run_report(
             *leader_findings,
             describe_time_use(run),
         ],
-        caveats=[*run_findings.list_caveats(run, check, effects), *notices],
+        caveats=[*run_findings.list_caveats(run, check), *notices],
         sections=sections,
         scenario_text=directory.scenario.read_text(encoding="utf-8"),
     )
@@ -195,9 +204,9 @@ def _list_drawings(
     """Return the figures of each section but the map, by their file names."""
     drawings: dict[str, dict[str, Drawing]] = {
         "accuracy": {"accuracy": partial(training_figures.draw_accuracy, run)},
+        "time-use": {"time-use": partial(training_figures.draw_time_use, run)},
         "round-time": {
             "round-time": partial(training_figures.draw_round_time, run),
-            "time-use": partial(training_figures.draw_time_use, run),
             "contributors": partial(training_figures.draw_contributors, run, effects),
         },
         "label-mix": {
@@ -214,10 +223,10 @@ def _list_drawings(
     }
     if any(row.training_loss for row in run.rounds):
         drawings["accuracy"]["loss"] = partial(training_figures.draw_loss, run)
-    if run.received_counts.any():
+    if run.tiles.received_tile_count.any():
         receivers = {"receivers": partial(fleet_figures.draw_receivers, run)}
         drawings["link-utilization"] = {**receivers, **drawings["link-utilization"]}
-    if run.faults or any(epoch.silent.any() for epoch in run.epochs):
+    if effects or any(epoch.silent.any() for epoch in run.epochs):
         drawings["faults"] = {"faults": partial(fleet_figures.draw_faults, run)}
     return drawings
 
@@ -227,12 +236,18 @@ def _build_tables(
 ) -> dict[str, list[ReportTable]]:
     return {
         "accuracy": [run_tables.build_accuracy_table(run)],
+        "time-use": [
+            build_table("time-use", TimeByCause._fields, list_times_by_cause(run), is_expanded=True)
+        ],
         "round-time": [
             run_tables.build_phase_table(run),
             build_table("rounds", RoundRow._fields, run.rounds),
+            build_table("versions", RoundRow._fields, run.versions),
+            build_table("epochs", EpochRow._fields, run.epoch_rows),
         ],
         "label-mix": [
             run_tables.build_label_table(run),
+            run_tables.build_tile_table(run),
             build_table(
                 "move-reasons", MoveReason.__struct_fields__, map(astuple, run.move_reasons)
             ),
@@ -241,10 +256,14 @@ def _build_tables(
             run_tables.build_receiver_table(run),
             run_tables.build_link_table(run, usage),
         ],
-        "battery": [run_tables.build_battery_table(run)],
+        "battery": [run_tables.build_energy_table(run), run_tables.build_battery_table(run)],
         "faults": [
             build_table("fault-effects", FaultEffect._fields, effects, is_expanded=bool(effects)),
-            build_table("faults", FAULT_COLUMNS, (row[: len(FAULT_COLUMNS)] for row in effects)),
+            build_table(
+                "faults",
+                FAULT_COLUMNS,
+                (row[: len(FAULT_COLUMNS)] for row in effects[: len(run.faults)]),
+            ),
         ],
     }
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
+from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.runs.time_series import decode_links, encode_links
 
 
@@ -61,10 +61,11 @@ def compute_epoch_utilization(run: RunData) -> FloatArray:
 
 
 def compute_round_phases(run: RunData) -> FloatArray:
-    """Return seconds as [round, phase]. Epochs after the last round form one more row."""
-    phases_s = np.array([epoch.phases_s for epoch in run.epochs]).reshape(-1, len(PHASE_NAMES))
-    starts_round = [True, *(epoch.contributor_count > 0 for epoch in run.epochs)][:-1]
-    return np.add.reduceat(phases_s, np.flatnonzero(starts_round))
+    """Return seconds as [round, field of Phases]. Any time after the last round is one more row."""
+    phases_s = np.array([period.phases for period in run.periods])
+    starts_round = [True, *(epoch.contributor_count > 0 for epoch in run.epochs)]
+    rounds_s = np.add.reduceat(phases_s, np.flatnonzero(starts_round))
+    return rounds_s if rounds_s[-1].any() else rounds_s[:-1]
 
 
 def _sum_remaining_time(hops: RecordArray, times_s: FloatArray) -> FloatArray:

@@ -6,16 +6,19 @@ from operator import attrgetter
 import numpy as np
 
 from orbital_rebalancer.report.content import ReportTable, build_table
-from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
+from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.run_statistics import (
     LinkUsage,
     compute_round_phases,
 )
+from orbital_rebalancer.runs.account.energy_account import EnergyParts
+from orbital_rebalancer.runs.account.tile_account import TileFlows
+from orbital_rebalancer.runs.account.time_account import Phases
 
 
 def build_accuracy_table(run: RunData) -> ReportTable:
     names = "round", "mission_time_s", "validation_accuracy", "min_class_recall", "moved_tile_count"
-    return build_table("accuracy", names, map(attrgetter(*names), run.rounds))
+    return build_table("accuracy", names, map(attrgetter(*names), run.versions))
 
 
 def build_label_table(run: RunData) -> ReportTable:
@@ -31,18 +34,37 @@ def build_label_table(run: RunData) -> ReportTable:
     )
 
 
+def build_tile_table(run: RunData) -> ReportTable:
+    """Return each satellite's account of its tiles."""
+    columns = run.initial_counts.sum(1), *run.tiles, run.missing_counts, run.final_counts.sum(1)
+    names = "initial_tile_count", *TileFlows._fields, "missing_tile_count", "final_tile_count"
+    rows = zip(run.node_names, *(column.tolist() for column in columns), strict=False)
+    return build_table("tiles", ("satellite", *names), rows)
+
+
 def build_receiver_table(run: RunData) -> ReportTable:
     """Return one row per satellite, the one that received the most tiles first."""
-    received, sent = run.received_counts.tolist(), run.sent_counts.tolist()
-    tile_bytes = run.scenario.data.tile_bytes
+    tiles = run.tiles
+    received = tiles.received_tile_count + tiles.restored_tile_count
+    received_bytes = received * float(run.scenario.data.tile_bytes)
+    columns = received, received_bytes, tiles.sent_tile_count, tiles.restored_tile_count
+    rows = zip(run.node_names, *(column.tolist() for column in columns), strict=False)
     return build_table(
         "receivers",
-        ("satellite", "received_tile_count", "received_bytes", "sent_tile_count"),
         (
-            (run.node_names[index], received[index], received[index] * tile_bytes, sent[index])
-            for index in np.argsort(-run.received_counts, kind="stable")
+            "satellite",
+            "received_tile_count",
+            "received_bytes",
+            "sent_tile_count",
+            "restored_tile_count",
         ),
+        sorted(rows, key=lambda row: -row[1]),
     )
+
+
+def build_energy_table(run: RunData) -> ReportTable:
+    rows = ((name, run.summary[name]) for name in EnergyParts._fields)
+    return build_table("energy-use", ("use", "energy_wh"), rows, is_expanded=True)
 
 
 def build_link_table(run: RunData, usage: LinkUsage) -> ReportTable:
@@ -68,10 +90,10 @@ def build_battery_table(run: RunData) -> ReportTable:
 
 
 def build_phase_table(run: RunData) -> ReportTable:
-    """The row for the epochs after the last round, if there are any, has no round number."""
+    """The row for the time after the last round, if there is any, has no round number."""
     return build_table(
         "round-time",
-        ("round", *(f"{name}_s" for name in PHASE_NAMES)),
+        ("round", *Phases._fields),
         (
             (number if number <= run.summary["round_count"] else None, *phases_s)
             for number, phases_s in enumerate(compute_round_phases(run).tolist(), 1)

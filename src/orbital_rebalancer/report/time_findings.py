@@ -1,4 +1,6 @@
-"""The sentences about where a run's mission time went, and how that differs from its forecast."""
+"""Where a run's mission time went, and how that differs from its forecast."""
+
+from typing import NamedTuple
 
 from orbital_rebalancer.report.content import Finding, format_count, format_duration, format_number
 from orbital_rebalancer.report.run_data import RunData
@@ -14,6 +16,43 @@ TIME_CAUSES = {
 MIN_LISTED_SHARE = 0.005
 
 
+class TimeByCause(NamedTuple):
+    """A row of the table time-use. The predictions are None if the forecast lacks the cause."""
+
+    cause: str
+    """A key of the summary."""
+    measured_s: float
+    predicted_s: float | None
+    difference_s: float | None
+    measured_per_round_s: float | None
+    predicted_per_round_s: float | None
+
+
+def list_times_by_cause(run: RunData) -> list[TimeByCause]:
+    """Return one row for each of TIME_CAUSES. A forecast assumes no faults."""
+    time_use = run.forecast.get("time_use")
+    predictions_s = {"recovery_s": 0.0, **time_use} if time_use else {}
+    round_count, predicted_round_count = run.summary["round_count"], run.forecast.get("round_count")
+    rows = []
+    for cause in TIME_CAUSES:
+        measured_s, predicted_s = run.summary[cause], predictions_s.get(cause)
+        rows.append(
+            TimeByCause(
+                cause,
+                measured_s,
+                predicted_s,
+                None if predicted_s is None else measured_s - predicted_s,
+                _divide_by_rounds(measured_s, round_count),
+                _divide_by_rounds(predicted_s, predicted_round_count),
+            )
+        )
+    return rows
+
+
+def _divide_by_rounds(time_s: float | None, round_count: int | None) -> float | None:
+    return time_s / round_count if time_s is not None and round_count else None
+
+
 def describe_time_use(run: RunData) -> Finding:
     """List the parts of the mission time, the largest first."""
     parts = [
@@ -23,6 +62,32 @@ def describe_time_use(run: RunData) -> Finding:
     ]
     text = "; ".join(parts).capitalize() or "No epoch was committed"
     return Finding("Time spent on", "", f"{text}.")
+
+
+def compare_with_forecast(run: RunData) -> str:
+    """Return the totals of the table time-use, and the cause whose time differs most."""
+    summary, forecast = run.summary, run.forecast
+    text = f"The run took {_format_pace(summary['mission_time_s'], summary['round_count'])}."
+    if not forecast:
+        return f"{text} It has no forecast."
+    pace = _format_pace(forecast["mission_time_s"], forecast["round_count"])
+    text += f" The forecast at its start was {pace}"
+    text += "." if forecast["reaches_target"] else ", without reaching the target."
+    if not (summary["reached_target"] and forecast["reaches_target"]):
+        return f"{text} The two do not end at the same accuracy, so compare the times per round."
+    differences_s = {row.cause: row.difference_s or 0.0 for row in list_times_by_cause(run)}
+    cause = max(differences_s, key=lambda cause: abs(differences_s[cause]))
+    if difference_s := differences_s[cause]:
+        text += (
+            f" The part that differs most is {TIME_CAUSES[cause]}, which took "
+            f"{format_duration(abs(difference_s))} {'more' if difference_s > 0 else 'less'}."
+        )
+    return text + " Forecasts assume no faults." * bool(run.faults)
+
+
+def _format_pace(time_s: float, round_count: int) -> str:
+    text = f"{format_duration(time_s)} for {format_count(round_count, 'round')}"
+    return text + (f" of {format_duration(time_s / round_count)} on average" if round_count else "")
 
 
 def compare_ground_training(run: RunData) -> list[str]:
@@ -49,18 +114,8 @@ def explain_forecast_error(run: RunData) -> list[str]:
     if time_s <= high_s and (time_s >= low_s if has_reached else summary["outcome"] is None):
         return []
     outcome = "is outside" if has_reached else "has missed its target, despite"
-    text = (
+    return [
         f"The run {outcome} its own predicted 90% interval of {format_number(low_s)} to "
-        f"{format_number(high_s)} s, so the other predictions may be as far off."
-    )
-    if (round_count := summary["round_count"]) and (predicted_count := forecast["round_count"]):
-        predicted_round_s = forecast["mission_time_s"] / predicted_count
-        text += (
-            f" It took {format_count(round_count, 'round')} of "
-            f"{format_duration(time_s / round_count)} on average; the forecast had "
-            f"{predicted_count:,.0f} of {format_duration(predicted_round_s)}."
-        )
-    if predicted_s := forecast.get("time_use"):
-        key = max(TIME_CAUSES, key=lambda key: abs(summary[key] - predicted_s.get(key, 0)))
-        text += f" The part that differs most is {TIME_CAUSES[key]}."
-    return [text + " Forecasts assume no faults." * bool(run.faults)]
+        f"{format_number(high_s)} s, so the other predictions may be as far off. "
+        f"{compare_with_forecast(run)}"
+    ]

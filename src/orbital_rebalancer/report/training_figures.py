@@ -1,6 +1,6 @@
 """The figures of one run's training."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -13,7 +13,7 @@ from orbital_rebalancer.report.content import format_number
 from orbital_rebalancer.report.fault_effects import FaultEffect
 from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.run_statistics import compute_round_phases
-from orbital_rebalancer.report.time_findings import TIME_CAUSES
+from orbital_rebalancer.report.time_findings import TIME_CAUSES, list_times_by_cause
 
 MAX_MARKED_ROUND_COUNT = 40
 PHASE_STYLES = (
@@ -21,17 +21,20 @@ PHASE_STYLES = (
     ("Training", style.BLUE),
     ("Collection and commit", style.ORANGE),
     ("Fault recovery", style.VERMILION),
-    ("No round", style.LIGHT_GRAY),
+    ("No round planned", style.LIGHT_GRAY),
+    ("Leases and checkpoints", style.PURPLE),
 )
 
 
 def draw_accuracy(run: RunData, figure: Figure) -> None:
     axes = figure.subplots()
-    times_s = [row.mission_time_s for row in run.rounds]
-    accuracies = 100 * np.array([row.validation_accuracy for row in run.rounds], float)
-    recalls = 100 * np.array([row.min_class_recall for row in run.rounds], float)
+    times_s = [row.mission_time_s for row in run.versions]
+    accuracies = 100 * np.array([row.validation_accuracy for row in run.versions], float)
+    recalls = 100 * np.array([row.min_class_recall for row in run.versions], float)
     target = 100 * run.scenario.training.target_accuracy
-    axes.plot(times_s, accuracies, color=style.BLUE, marker=_get_marker(run), label="Class mean")
+    axes.plot(
+        times_s, accuracies, color=style.BLUE, marker=_get_marker(times_s), label="Class mean"
+    )
     axes.plot(times_s, recalls, color=style.SKY_BLUE, lw=0.9, label="Worst class")
     axes.axhline(target, color=style.GRAY, lw=0.9, ls="--", label=f"Target, {target:g}%")
     axes.set(xlabel=style.TIME_LABEL, ylabel="Validation accuracy (%)")
@@ -42,7 +45,7 @@ def draw_accuracy(run: RunData, figure: Figure) -> None:
 def draw_loss(run: RunData, figure: Figure) -> None:
     axes = figure.subplots()
     points = [(row.mission_time_s, row.training_loss) for row in run.rounds if row.training_loss]
-    axes.plot(*np.array(points).T, color=style.BLUE, marker=_get_marker(run))
+    axes.plot(*np.array(points).T, color=style.BLUE, marker=_get_marker(points))
     axes.set(xlabel=style.TIME_LABEL, ylabel="Training loss (nats per tile)")
     axes.set(xlim=(0, run.end_s * 1.02), ylim=(0, None))
 
@@ -88,12 +91,19 @@ def draw_round_time(run: RunData, figure: Figure) -> None:
 
 
 def draw_time_use(run: RunData, figure: Figure) -> None:
-    axes, times_s = figure.subplots(), [run.summary[key] for key in TIME_CAUSES]
-    axes.barh(range(len(times_s)), times_s, 0.6, color=style.BLUE)
+    """Draw the measured seconds of each cause, and mark the predicted ones."""
+    axes, rows = figure.subplots(), list_times_by_cause(run)
+    measured_s, predicted_s = np.array([row[1:3] for row in rows], float).T
+    indices = np.arange(len(rows))
+    axes.barh(indices, measured_s, 0.6, color=style.BLUE, label="Measured")
+    if not np.isnan(predicted_s).all():
+        marker = {"color": style.INK, "mfc": "white", "ms": 4, "clip_on": False}
+        axes.plot(predicted_s, indices, "D", label="Predicted").pop().set(**marker)
     style.label_rows(
         axes, [style.format_label(text.capitalize(), 24) for text in TIME_CAUSES.values()]
     )
-    axes.set(xlabel=style.TIME_LABEL, xlim=(0, run.end_s), ylim=(len(times_s) - 0.5, -0.5))
+    axes.set(xlabel=style.TIME_LABEL, xlim=(0, None), ylim=(len(rows) - 0.5, -0.5))
+    style.add_legend(figure)
     axes.xaxis.set_major_locator(MaxNLocator(4))
     axes.grid(axis="y", visible=False)
 
@@ -122,8 +132,8 @@ def draw_contributors(run: RunData, effects: Sequence[FaultEffect], figure: Figu
     style.add_legend(figure)
 
 
-def _get_marker(run: RunData) -> str:
-    return "o" if len(run.rounds) <= MAX_MARKED_ROUND_COUNT else ""
+def _get_marker(rows: Sized) -> str:
+    return "o" if len(rows) <= MAX_MARKED_ROUND_COUNT else ""
 
 
 def _format_round_axes(axes: Axes, round_count: int, value_label: str) -> None:

@@ -22,6 +22,10 @@ class UncommittedEpoch(NamedTuple):
     energy_wh: float
     """0 if the committed chain has the epoch's plan, and so its energy."""
     transfer_energy_wh: float
+    base_epoch: int
+    """The last committed epoch that its fork includes, or 0."""
+    energy_after_target_wh: float = 0.0
+    """The part of energy_wh that started after the mission time. EnergyAccount sets it."""
 
 
 def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[UncommittedEpoch]:
@@ -29,7 +33,9 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
     rows: dict[int, UncommittedEpoch] = {}
     planned_epochs = {r.epoch for r in reader.provisional.values() if isinstance(r, Plan)}
     live_digests = _find_longest_chain(reader.provisional, reader.orbit_head_hash)
+    base_epochs = dict(reader.epochs_by_digest)
     for digest, record in reader.provisional.items():
+        base_epoch = base_epochs[digest] = base_epochs.get(record.previous_hash, 0)
         is_abandoned = reader.has_later_round or digest not in live_digests
         if isinstance(record, Plan):
             schedule = record.schedule
@@ -42,12 +48,15 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
                 is_abandoned,
                 compute_planned_energy(world, schedule),
                 compute_hop_energy(world, schedule.select_tile_hops()),
+                base_epoch,
             )
         elif isinstance(record, Commit):
             has_round = record.round is not None
             if (row := rows.get(record.epoch)) is None:
                 name, time_s = reader.get_leader_name(record.leader), record.time_s
-                row = UncommittedEpoch(record.epoch, name, time_s, time_s, has_round, True, 0, 0)
+                row = UncommittedEpoch(
+                    record.epoch, name, time_s, time_s, has_round, True, 0.0, 0.0, base_epoch
+                )
             elif not row.has_round:  # After a takeover, a plan has a commit on each fork.
                 has_plan = record.epoch in planned_epochs
                 row = row._replace(

@@ -8,6 +8,7 @@ from typing import Any
 from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.class_recalls import list_grid_recall_warnings, list_recall_warnings
 from orbital_rebalancer.runs.outputs import (
     ERROR_FILE,
     IDENTITY_FILE,
@@ -39,9 +40,14 @@ def read_status(directory: Path) -> dict[str, Any]:
     run_directory = require_run_directory(directory)
     is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
     if (summary := _read_verified_summary(run_directory)) is not None:
-        return {"kind": "run", "state": "finished", **summary}
+        status = {"kind": "run", "state": "finished", **summary}
+        return _add_warnings(status, list_recall_warnings(summary))
     progress = _read_logged_progress(run_directory, is_running)
     return {"kind": "run", "state": "running" if is_running else "stopped", **progress}
+
+
+def _add_warnings(status: dict[str, Any], warnings: list[str]) -> dict[str, Any]:
+    return status | {"warnings": warnings} if warnings else status
 
 
 def _read_logged_progress(directory: RunDirectory, is_running: bool) -> dict[str, Any]:
@@ -91,16 +97,21 @@ def read_progress(directory: Path) -> dict[str, Any]:
 
 def _read_grid_status(directory: Path) -> dict[str, Any]:
     manifest = read_json(directory / MANIFEST_FILE)
-    counts = Counter(
-        _read_cell_status(directory / "runs" / cell["run_id"]) for cell in manifest["cells"]
-    )
+    counts, reached_runs = Counter[str](), []
+    for cell in manifest["cells"]:
+        cell_directory = directory / "runs" / cell["run_id"]
+        counts[cell_status := _read_cell_status(cell_directory)] += 1
+        if cell_status == "reached":
+            summary = read_json(cell_directory / RESULT_FILE)["summary"]
+            reached_runs.append((cell["labels"], summary))
     is_finished = not counts.keys() & {"pending", "failed"}
-    return {
+    status = {
         "kind": manifest["kind"],
         "state": "running" if "running" in counts else "finished" if is_finished else "stopped",
         "run_count": counts.total(),
         "status_counts": dict(counts),
     }
+    return _add_warnings(status, list_grid_recall_warnings(reached_runs))
 
 
 def is_cell_resumed(directory: Path) -> bool:

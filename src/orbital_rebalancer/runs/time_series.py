@@ -65,16 +65,24 @@ class LinkSeries:
 
     def compute_columns(self, epoch: LoggedEpoch) -> LinkColumns:
         """A parcel counts for the first epoch that ends after it has started."""
-        count = self._remaining_hops["start_s"].searchsorted(epoch.commit.time_s)
+        planned_hops = (plan.schedule.hops for plan in epoch.plans)
+        hops = np.concatenate([self._take_parcel_hops(epoch.commit.time_s), *planned_hops])
+        return sum_link_columns([_build_hop_columns(hops), *_list_delivery_columns(epoch)])
+
+    def compute_last_columns(self, end_s: float) -> LinkColumns:
+        """Return the parcels that start between the last epoch and end_s."""
+        return _build_hop_columns(self._take_parcel_hops(end_s))
+
+    def _take_parcel_hops(self, end_s: float) -> RecordArray:
+        count = self._remaining_hops["start_s"].searchsorted(end_s)
         parcel_hops, self._remaining_hops = np.split(self._remaining_hops, [count])
-        return _compute_link_columns(epoch, parcel_hops)
+        return parcel_hops
 
 
-def _compute_link_columns(epoch: LoggedEpoch, parcel_hops: RecordArray) -> LinkColumns:
-    hops = np.concatenate([parcel_hops, *(plan.schedule.hops for plan in epoch.plans)])
+def _build_hop_columns(hops: RecordArray) -> LinkColumns:
     hops = hops[hops["contact"] != LOOPBACK_CONTACT]
     is_tiles, durations_s = hops["kind"] == HopKind.TILES, hops["end_s"] - hops["start_s"]
-    by_hop = LinkColumns(
+    return LinkColumns(
         hops["source"],
         hops["target"],
         np.zeros(len(hops), np.int64),
@@ -83,12 +91,15 @@ def _compute_link_columns(epoch: LoggedEpoch, parcel_hops: RecordArray) -> LinkC
         hops["bits"] * is_tiles,
         hops["bits"] * ~is_tiles,
     )
-    parts = [by_hop]
+
+
+def _list_delivery_columns(epoch: LoggedEpoch) -> list[LinkColumns]:
+    parts = []
     for plan, counts in epoch.deliveries:
         hops = plan.schedule.select_tile_hops()
         zeros = np.zeros((4, len(hops)))
         parts.append(LinkColumns(hops["source"], hops["target"], counts[hops["transfer"]], *zeros))
-    return sum_link_columns(parts)
+    return parts
 
 
 def sum_link_columns(parts: list[LinkColumns]) -> LinkColumns:

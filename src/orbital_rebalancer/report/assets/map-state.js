@@ -90,7 +90,7 @@ function describeMapState(data, state) {
   const version = data.versions.findLast(([timeS]) => timeS <= state.timeS);
   return [
     "Mission time " + (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
-    "epoch " + (state.epochIndex + 1),
+    data.epochs.length ? "epoch " + data.epochs[state.epochIndex] : "no epoch",
     version ? "accuracy " + (100 * version[1]).toFixed(1) + "%" : "initial model",
     formatNumber(data.movedTileCounts[state.commitCount - 1] ?? 0) + " tiles moved so far",
     formatNumber(state.links.length) + " open links",

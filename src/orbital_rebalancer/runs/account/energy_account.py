@@ -11,6 +11,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.runs.account.time_account import has_failed_round
 from orbital_rebalancer.runs.epoch_costs import (
     build_prepaid_loads,
     compute_move_energy,
@@ -26,6 +27,8 @@ class EnergyParts(NamedTuple):
 
     round_energy_wh: float
     """The committed epochs without their tile hops: training, models, plans and reports."""
+    failed_energy_wh: float
+    """The same of the epochs whose round failed, which round_energy_wh omits."""
     move_energy_wh: float
     restoration_hop_energy_wh: float
     abandoned_energy_wh: float
@@ -39,8 +42,13 @@ class EnergyBalance(NamedTuple):
     transfer_energy_wh: float
     """The tile hops in parts, on every fork."""
     energy_after_target_wh: float
-    uncommitted_energies_wh: list[float]
-    """For each uncommitted epoch, its energy within the mission time."""
+    uncommitted_epochs: list[UncommittedEpoch]
+    """With the part of each that is in energy_after_target_wh."""
+
+
+def compute_failed_energy(epoch: LoggedEpoch) -> float:
+    """Return the energy of epoch without its tile hops if its round failed, or else 0."""
+    return (epoch.commit.energy_wh - epoch.commit.transfer_energy_wh) * has_failed_round(epoch)
 
 
 class EnergyAccount:
@@ -48,7 +56,7 @@ class EnergyAccount:
 
     def __init__(self, world: WorldRecord) -> None:
         self._world = world
-        self._charged_wh = self._move_wh = self._restoration_wh = 0.0
+        self._charged_wh = self._failed_wh = self._move_wh = self._restoration_wh = 0.0
         """Of the epochs in the results, including their hops after the mission time."""
         self._prepaid_loads: FloatArray = np.empty((0, 4))
         """The build_prepaid_loads rows of those epochs that may end after the mission time."""
@@ -68,6 +76,7 @@ class EnergyAccount:
             self.restoration_hop_wh += commit.transfer_energy_wh - move_wh
         if epoch.is_in_results:
             self._charged_wh += commit.energy_wh
+            self._failed_wh += compute_failed_energy(epoch)
             self._move_wh += move_wh
             self._restoration_wh += commit.transfer_energy_wh - move_wh
             loads = np.vstack((self._prepaid_loads, build_prepaid_loads(self._world, epoch)))
@@ -103,19 +112,26 @@ class EnergyAccount:
         move_wh = max(self._move_wh - prepaid_move_wh, 0.0)
         restoration_wh = max(self._restoration_wh - (prepaid_wh - prepaid_move_wh), 0.0)
         parts = EnergyParts(
-            round_energy_wh=self._charged_wh - self._move_wh - self._restoration_wh,
+            round_energy_wh=self._charged_wh
+            - self._failed_wh
+            - self._move_wh
+            - self._restoration_wh,
+            failed_energy_wh=self._failed_wh,
             move_energy_wh=move_wh,
             restoration_hop_energy_wh=restoration_wh,
             abandoned_energy_wh=float(started_wh[is_abandoned].sum()),
             surplus_energy_wh=float(started_wh[~is_abandoned].sum()),
             bundle_energy_wh=float(loads_wh[starts_s < mission_time_s].sum()),
         )
-        later_wh = (np.array([energy_wh for _, energy_wh, _ in charges]) - started_wh).sum()
+        later_wh = np.array([energy_wh for _, energy_wh, _ in charges]) - started_wh
         return EnergyBalance(
             parts,
             move_wh + restoration_wh + float(started_transfer_wh.sum()),
-            prepaid_wh + float(later_wh + loads_wh[starts_s >= mission_time_s].sum()),
-            started_wh[: len(uncommitted_epochs)].tolist(),
+            prepaid_wh + float(later_wh.sum() + loads_wh[starts_s >= mission_time_s].sum()),
+            [
+                row._replace(energy_after_target_wh=energy_wh)
+                for row, energy_wh in zip(uncommitted_epochs, later_wh.tolist(), strict=False)
+            ],
         )
 
     def _compute_started_energy(

@@ -81,7 +81,7 @@ class RunAccount:
         """The totals at the newest version."""
         self.energy = EnergyAccount(world)
         self.tiles = TileAccount(len(reader.genesis.initial_counts))
-        self._epoch_periods: list[Period] = []
+        self.epoch_periods: list[Period] = []
         self._transfers: dict[int, TransferRow] = {}
         self._route_lengths, self._tile_hop_count = RouteLengths(), 0.0
         self._moved_after_first_round_tile_count, self._restoration_s = 0, 0.0
@@ -96,11 +96,11 @@ class RunAccount:
     def periods(self) -> list[Period]:
         """One for each epoch in the results, and a last one for the wait for its delivery."""
         delivery = build_delivery_period(self._get_last_commit_time(), self.mission_time_s)
-        return [*self._epoch_periods, delivery]
+        return [*self.epoch_periods, delivery]
 
-    @cached_property
+    @property
     def uncommitted_epochs(self) -> list[UncommittedEpoch]:
-        return list_uncommitted_epochs(self._reader, self._world)
+        return self.energy_balance.uncommitted_epochs
 
     @cached_property
     def energy_balance(self) -> EnergyBalance:
@@ -108,7 +108,7 @@ class RunAccount:
         plans = (record for record in reader.provisional.values() if isinstance(record, Plan))
         return self.energy.compute_balance(
             self.mission_time_s,
-            self.uncommitted_epochs,
+            list_uncommitted_epochs(reader, self._world),
             {plan.epoch: plan.schedule for plan in plans},
             read_unplanned_loads(reader.directory) if reader.orbit_head_hash else [],
         )
@@ -120,7 +120,7 @@ class RunAccount:
             self._add_version(record)
 
     def _get_last_commit_time(self) -> float:
-        return self._epoch_periods[-1].end_s if self._epoch_periods else 0.0
+        return self.epoch_periods[-1].end_s if self.epoch_periods else 0.0
 
     def _add_epoch(self, epoch: LoggedEpoch) -> None:
         """Of an epoch after the result, only the tiles and the restoration count."""
@@ -166,7 +166,7 @@ class RunAccount:
         commit, schedule = epoch.commit, epoch.plans[0].schedule
         self.mission_time_s = epoch.ground_time_s
         start_s = self._get_last_commit_time()
-        self._epoch_periods.append(build_epoch_period(epoch, start_s, self._contacts))
+        self.epoch_periods.append(build_epoch_period(epoch, start_s, self._contacts))
         missed_count = int(find_missed_updates(epoch, self._reader.genesis.initial_counts).sum())
         increments = {
             "round_count": int(row.round is not None),
