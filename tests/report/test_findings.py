@@ -81,9 +81,10 @@ def test_the_advised_comparison_has_a_policy_that_gives_another_job(
     assert finding.detail.endswith(f"compare --policies {expected}.")
 
 
-def test_a_run_inside_its_predicted_interval_names_the_cause_that_differs_most():
-    measured_s = dict.fromkeys(TIME_CAUSES, 0) | {"arithmetic_s": 70, "link_s": 30}
-    forecast = {"reaches_target": True, "mission_time_s": 110, "round_count": 10}
-    forecast |= {"interval_s": (50, 200), "time_use": {"arithmetic_s": 60, "link_s": 50}}
-    run = replace(EMPTY_RUN, summary=SUMMARY | measured_s | {"round_count": 10}, forecast=forecast)
-    assert compare_with_forecast(run).endswith("differs most is links, which took 20 s less.")
+def test_a_run_inside_its_predicted_interval_separates_more_rounds_from_slower_ones():
+    measured_s = dict.fromkeys(TIME_CAUSES, 0) | {"arithmetic_s": 90, "link_s": 10}
+    forecast = {"reaches_target": True, "mission_time_s": 60, "round_count": 10}
+    forecast |= {"interval_s": (30, 200), "time_use": {"arithmetic_s": 45, "link_s": 15}}
+    run = replace(EMPTY_RUN, summary=SUMMARY | measured_s | {"round_count": 20}, forecast=forecast)
+    assert "The number of rounds alone accounts for 60 s more." in compare_with_forecast(run)
+    assert compare_with_forecast(run).endswith("differs most is links, with 20 s less.")

@@ -14,8 +14,6 @@ from orbital_rebalancer.report.run_data import RunData, get_active_duration
 from orbital_rebalancer.report.run_statistics import LinkUsage
 
 MAX_NAMED_CLASS_COUNT = 50
-COVERAGE_TILE_COUNT = 10
-"""A satellite covers a class if it holds this many of its tiles."""
 RANKING_LENGTH = 10
 
 
@@ -37,14 +35,11 @@ def draw_label_mix(run: RunData, figure: Figure) -> None:
 
 def draw_class_coverage(run: RunData, figure: Figure) -> None:
     axes, rows = figure.subplots(), np.arange(len(run.class_names))
-    first, last = (
-        100 * (counts >= COVERAGE_TILE_COUNT).mean(0)
-        for counts in (run.initial_counts, run.final_counts)
-    )
+    first, last = (100 * (counts > 0).mean(0) for counts in (run.initial_counts, run.final_counts))
     axes.hlines(rows, first, last, color=style.LIGHT_GRAY)
     axes.plot(first, rows, "o", color=style.GRAY, mfc="white", ms=6, label="Before")
     axes.plot(last, rows, "o", color=style.BLUE, ms=3.5, label="After")
-    axes.set_xlabel(f"Satellites with ≥ {COVERAGE_TILE_COUNT} tiles (%)")
+    axes.set_xlabel("Satellites that hold\nthe class (%)")
     axes.set(xlim=(-5, 105), ylim=(len(rows) - 0.5, -0.5))
     _label_classes(run, figure, axes)
     style.add_legend(figure)
@@ -72,17 +67,19 @@ def draw_receivers(run: RunData, figure: Figure) -> None:
 
 
 def draw_busiest_links(run: RunData, usage: LinkUsage, figure: Figure) -> None:
+    """Rank links between satellites and ground links separately, since the latter are slower."""
     axes = figure.subplots()
-    rows = np.arange(min(len(usage.source), RANKING_LENGTH))
-    tiles_s, models_s = usage.tiles_s[rows], usage.models_s[rows]
+    groups = np.flatnonzero(~usage.is_ground), np.flatnonzero(usage.is_ground)
+    indices = np.concatenate([group[: RANKING_LENGTH // 2] for group in groups])
+    rows, tiles_s, models_s = range(len(indices)), usage.tiles_s[indices], usage.models_s[indices]
     axes.barh(rows, tiles_s, 0.7, color=style.VERMILION, label="Tiles")
     axes.barh(rows, models_s, 0.7, tiles_s, color=style.SKY_BLUE, label="Models and control")
     names = [
         style.format_label(" → ".join(run.node_names[node] for node in pair))
-        for pair in zip(usage.source[rows], usage.target[rows], strict=True)
+        for pair in zip(usage.source[indices], usage.target[indices], strict=True)
     ]
     _format_ranking(axes, names, "Transmission time (s)")
-    axes.set_ylabel("Busiest links")
+    axes.set_ylabel("Busiest of each kind")
     style.add_legend(figure)
 
 
@@ -104,7 +101,7 @@ def draw_link_utilization(run: RunData, utilization: FloatArray, figure: Figure)
         ):
             axes.stairs(values, times_s, fill=True, color=color, label=f"Inter-satellite: {name}")
         axes.stairs(ground, times_s, baseline=None, color=style.INK, label="Ground links")
-    axes.set(xlabel=style.TIME_LABEL, ylabel="Link utilization (%)")
+    axes.set(xlabel=style.TIME_LABEL, ylabel="Mean utilization (%)")
     axes.set(xlim=(0, run.end_s), ylim=(0, None))
     style.add_legend(figure)
 

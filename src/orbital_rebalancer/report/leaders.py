@@ -48,9 +48,9 @@ def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
             f"{format_number(summary['abandoned_energy_wh'])} Wh."
         )
     if surplus_count := summary["surplus_round_count"]:
-        detail += f" The job ended with {format_count(surplus_count, 'round')} undelivered."
+        detail += f" The job ended with {format_count(surplus_count, 'surplus round')}."
     if energy_wh := summary["energy_after_target_wh"]:
-        detail += f" The satellites spent {format_number(energy_wh)} Wh after the last version."
+        detail += f" Another {format_number(energy_wh)} Wh were spent after the mission time."
     return Finding("Led by", f"{answer}." if answer else "", detail)
 
 
@@ -60,7 +60,7 @@ def draw_leaders(run: RunData, tenures: Sequence[Tenure], figure: Figure) -> Non
     series = {
         ("Committed", style.BLUE): [row[:3] for row in tenures],
         ("Abandoned", style.VERMILION): [row[1:4] for row in uncommitted if row.is_abandoned],
-        ("Undelivered", style.GRAY): [row[1:4] for row in uncommitted if not row.is_abandoned],
+        ("Surplus", style.GRAY): [row[1:4] for row in uncommitted if not row.is_abandoned],
     }
     spans = sorted((span for group in series.values() for span in group), key=lambda span: span[1])
     names = list(dict.fromkeys(span[0] for span in spans))

@@ -67,6 +67,8 @@ def list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
         for split in ("validation", "test")
         if (accuracy := summary[f"{split}_accuracy"]) is not None
     ]
+    if (recall := summary["min_class_recall"]) is not None:
+        accuracies.append(("Worst class in the test", f"{recall:.1%}"))
     return [
         (time_label, format_duration(summary["mission_time_s"])),
         ("Rounds", f"{summary['round_count']:,}"),
@@ -199,7 +201,7 @@ def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Findin
 def _describe_incomplete_ownership(missing_count: int) -> str:
     if not missing_count:
         return PROMISE_ANSWERS["incomplete"][0]
-    return f"No violation, but the satellites lack {format_count(missing_count, 'tile')}."
+    return f"No violation, but {format_count(missing_count, 'tile')} missing."
 
 
 def _describe_lost_tiles(run: RunData) -> str:
@@ -240,7 +242,12 @@ def list_caveats(run: RunData, check: dict[str, Any] | None) -> list[str]:
         if not scenario.ground.archive:
             advice = "They cannot be restored, because ground.archive is false."
         tiles = format_count(missing_count, "tile")
-        caveats.append(f"The satellites lack {tiles} that they own. {advice}")
+        if unverified_count := summary["unverified_tile_count"]:
+            advice = (
+                f"{unverified_count:,} of them may be intact, but their host gave no final "
+                "inventory. Use resume on every host to verify them."
+            )
+        caveats.append(f"No verified store holds {tiles}. {advice}")
     caveats += list_recall_warnings(summary)
     if scenario.cluster.etcd_endpoints and scenario.cluster.standby_count and not _is_finished(run):
         caveats.append(

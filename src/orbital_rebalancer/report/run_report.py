@@ -70,13 +70,14 @@ SECTION_TEXTS = {
         "Rounds",
         "The duration of each round, and the satellites whose updates it contains. A round "
         "includes the time since the previous one: epochs that waited, only moved tiles or failed, "
-        "and any outage or change of the leader. An epoch is one plan and its commit. A version is "
-        "a round whose model the ground has evaluated.",
+        "and any outage or change of the leader. Time after the last round has one more bar. The "
+        "server's step is shown with the collection here, but counts as arithmetic above. An epoch "
+        "is one plan and its commit. A version is a round whose model the ground has evaluated.",
     ),
     "leaders": (
         "Leaders",
         "The rounds that a satellite leads are provisional until they reach the ground. Abandoned "
-        "rounds were on a fork that lost. Undelivered rounds were trained after the last version's "
+        "rounds were on a fork that lost. Surplus rounds were trained after the last version's "
         "checkpoint had left. Both cost energy, and neither is in any model version.",
     ),
     "label-mix": (
@@ -92,7 +93,8 @@ SECTION_TEXTS = {
     "link-utilization": (
         "Receivers and links",
         "The busiest receivers and links. Utilization is scheduled transmission time over the time "
-        "for which a link direction was open. It includes hops that a fault prevented.",
+        "for which a link direction was open. It includes hops that a fault prevented. The "
+        "figure shows the mean over all open links, which can be low while one of them is full.",
     ),
     "battery": (
         "Energy",

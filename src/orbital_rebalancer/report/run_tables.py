@@ -15,6 +15,16 @@ from orbital_rebalancer.runs.account.energy_account import EnergyParts
 from orbital_rebalancer.runs.account.tile_account import TileFlows
 from orbital_rebalancer.runs.account.time_account import Phases
 
+ENERGY_USES = {
+    "round_energy_wh": "training, models, plans and reports",
+    "failed_energy_wh": "the same in rounds that failed",
+    "move_energy_wh": "moving tiles",
+    "restoration_hop_energy_wh": "restoring lost tiles",
+    "abandoned_energy_wh": "forks that the ground did not commit",
+    "surplus_energy_wh": "epochs after the last version",
+    "bundle_energy_wh": "leases, checkpoints and standbys",
+}
+
 
 def build_accuracy_table(run: RunData) -> ReportTable:
     names = "round", "mission_time_s", "validation_accuracy", "min_class_recall", "moved_tile_count"
@@ -63,8 +73,8 @@ def build_receiver_table(run: RunData) -> ReportTable:
 
 
 def build_energy_table(run: RunData) -> ReportTable:
-    rows = ((name, run.summary[name]) for name in EnergyParts._fields)
-    return build_table("energy-use", ("use", "energy_wh"), rows, is_expanded=True)
+    rows = ((name, run.summary[name], ENERGY_USES[name]) for name in EnergyParts._fields)
+    return build_table("energy-use", ("use", "energy_wh", "description"), rows, is_expanded=True)
 
 
 def build_link_table(run: RunData, usage: LinkUsage) -> ReportTable:

@@ -26,6 +26,7 @@ class TimeByCause(NamedTuple):
     difference_s: float | None
     measured_per_round_s: float | None
     predicted_per_round_s: float | None
+    description: str
 
 
 def list_times_by_cause(run: RunData) -> list[TimeByCause]:
@@ -34,7 +35,7 @@ def list_times_by_cause(run: RunData) -> list[TimeByCause]:
     predictions_s = {"recovery_s": 0.0, **time_use} if time_use else {}
     round_count, predicted_round_count = run.summary["round_count"], run.forecast.get("round_count")
     rows = []
-    for cause in TIME_CAUSES:
+    for cause, description in TIME_CAUSES.items():
         measured_s, predicted_s = run.summary[cause], predictions_s.get(cause)
         rows.append(
             TimeByCause(
@@ -44,6 +45,7 @@ def list_times_by_cause(run: RunData) -> list[TimeByCause]:
                 None if predicted_s is None else measured_s - predicted_s,
                 _divide_by_rounds(measured_s, round_count),
                 _divide_by_rounds(predicted_s, predicted_round_count),
+                description,
             )
         )
     return rows
@@ -65,7 +67,7 @@ def describe_time_use(run: RunData) -> Finding:
 
 
 def compare_with_forecast(run: RunData) -> str:
-    """Return the totals of the table time-use, and the cause whose time differs most."""
+    """Return the totals of the table time-use, and what explains their difference."""
     summary, forecast = run.summary, run.forecast
     text = f"The run took {_format_pace(summary['mission_time_s'], summary['round_count'])}."
     if not forecast:
@@ -75,14 +77,27 @@ def compare_with_forecast(run: RunData) -> str:
     text += "." if forecast["reaches_target"] else ", without reaching the target."
     if not (summary["reached_target"] and forecast["reaches_target"]):
         return f"{text} The two do not end at the same accuracy, so compare the times per round."
-    differences_s = {row.cause: row.difference_s or 0.0 for row in list_times_by_cause(run)}
-    cause = max(differences_s, key=lambda cause: abs(differences_s[cause]))
-    if difference_s := differences_s[cause]:
+    # More rounds raise every part, which says nothing about the cause.
+    scale = summary["round_count"] / max(forecast["round_count"], 1)
+    if scale != 1:
+        difference = _format_difference((scale - 1) * forecast["mission_time_s"])
+        text += f" The number of rounds alone accounts for {difference}."
+    differences_s = {
+        row.description: row.measured_s - scale * row.predicted_s
+        for row in list_times_by_cause(run)
+        if row.predicted_s is not None
+    }
+    if differences_s:
+        cause = max(differences_s, key=lambda cause: abs(differences_s[cause]))
         text += (
-            f" The part that differs most is {TIME_CAUSES[cause]}, which took "
-            f"{format_duration(abs(difference_s))} {'more' if difference_s > 0 else 'less'}."
+            f" For the same number of rounds, the part that differs most is {cause}, with "
+            f"{_format_difference(differences_s[cause])}."
         )
     return text + " Forecasts assume no faults." * bool(run.faults)
+
+
+def _format_difference(difference_s: float) -> str:
+    return f"{format_duration(abs(difference_s))} {'more' if difference_s >= 0 else 'less'}"
 
 
 def _format_pace(time_s: float, round_count: int) -> str:

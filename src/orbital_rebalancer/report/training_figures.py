@@ -19,10 +19,10 @@ MAX_MARKED_ROUND_COUNT = 40
 PHASE_STYLES = (
     ("Model distribution", style.SKY_BLUE),
     ("Training", style.BLUE),
-    ("Collection and commit", style.ORANGE),
+    ("Collection and step", style.ORANGE),
     ("Fault recovery", style.VERMILION),
     ("No round planned", style.LIGHT_GRAY),
-    ("Leases and checkpoints", style.PURPLE),
+    ("Leases, checkpoints", style.PURPLE),
 )
 
 
@@ -80,7 +80,8 @@ def draw_round_time(run: RunData, figure: Figure) -> None:
         phases_s.cumsum(1).T, phases_s.T, PHASE_STYLES, strict=True
     ):
         if values_s.sum() > 1e-6:
-            label = f"{label}, {values_s.sum() / run.end_s:.0%}"
+            share = values_s.sum() / run.end_s
+            label = f"{label}, {share:.0%}" if share >= 0.01 else f"{label}, <1%"
             axes.stairs(
                 tops_s, edges, baseline=tops_s - values_s, fill=True, color=color, label=label
             )

@@ -88,11 +88,14 @@ function formatNumber(value) {
 
 function describeMapState(data, state) {
   const version = data.versions.findLast(([timeS]) => timeS <= state.timeS);
+  const movedCount = data.movedTileCounts[state.commitCount - 1] ?? 0;
+  const pendingCount = (data.movedTileCounts[state.commitCount] ?? movedCount) - movedCount;
   return [
     "Mission time " + (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
     data.epochs.length ? "epoch " + data.epochs[state.epochIndex] : "no epoch",
     version ? "accuracy " + (100 * version[1]).toFixed(1) + "%" : "initial model",
-    formatNumber(data.movedTileCounts[state.commitCount - 1] ?? 0) + " tiles moved so far",
+    formatNumber(movedCount) + " tiles moved so far" +
+      (pendingCount ? `, and ${formatNumber(pendingCount)} more at the end of this epoch` : ""),
     formatNumber(state.links.length) + " open links",
     formatNumber(state.isSunlit.filter((value) => !value).length) + " in eclipse",
   ].join(" · ");
