@@ -72,14 +72,22 @@ def test_understated_figure_fails(forked_directory, tmp_path, key):
     assert get_codes(check_run(path.parent)) == {"summary-mismatch"}
 
 
-def test_reserve_margin_may_be_the_logged_one_after_a_lost_tail(forked_directory, tmp_path):
+def test_summary_needs_no_history(forked_directory, tmp_path):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    shutil.rmtree(directory.history)
+    expected = json.loads(directory.summary.read_text())
+    summary = summarize_log(log_reader.LogReader(directory)).build_summary()
+    known_keys = [key for key, value in summary.items() if value is not None]
+    assert [key for key in known_keys if summary[key] != expected[key]] == []
+    assert summary["fault_count"] > 0
+
+
+def test_reserve_margin_is_verified_after_a_lost_tail(forked_directory, tmp_path):
     directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
     (path,) = directory.history.glob("*.jsonl")
     path.write_bytes(path.read_bytes().partition(b'{"event":"Debited"')[0])
     summary = json.loads(directory.summary.read_text())
-    margin_wh = summarize_log(log_reader.LogReader(directory)).build_summary()[
-        "min_reserve_margin_wh"
-    ]
+    margin_wh = summary["min_reserve_margin_wh"]
     for error_wh in (0, -1, -1e-4, 1e-4, 1000):
         directory.summary.write_text(
             json.dumps(summary | {"min_reserve_margin_wh": margin_wh + error_wh})

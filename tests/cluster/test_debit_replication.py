@@ -11,9 +11,10 @@ from cluster.test_log_identity import ENVIRONMENT, SETTINGS, start_hosts, wait_f
 from cluster_support import GATE_EPOCH, stop_launchers
 from etcd_support import SECRET
 
+from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.records.history import LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import build_load_rows, read_debits, read_loads
+from orbital_rebalancer.runs.fault_history import read_debits
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.gauge_file import read_gauges
@@ -42,16 +43,19 @@ def test_energy_includes_the_debits_of_a_lost_history(start_host, start_launcher
     ]
     expected, *_ = wait_for_exits(resumed, 0, 0, 0)
     directory = RunDirectory(moved)
-    expected_loads = sorted(build_load_rows(read_debits(directory, LoadDebited)).tolist())
-    for path in *(directory.history / path.name for path in lost_paths), *moved.glob("*.jsonl"):
-        path.unlink()
-    assert len(build_load_rows(read_debits(directory, LoadDebited))) < len(expected_loads)
+    debit_count = len(read_debits(directory, LoadDebited))
+    for path in lost_paths:
+        (directory.history / path.name).unlink()
+    assert len(read_debits(directory, LoadDebited)) < debit_count
     directory.summary.unlink()
-    assert finish_host(moved, 4)["energy_wh"] == expected["energy_wh"]
-    assert sorted(read_loads(directory, LoadDebited).tolist()) == expected_loads
-    directory.replicated_debits.unlink()
+    summary = finish_host(moved, 4)
+    assert summary["energy_wh"] == expected["energy_wh"]
+    bundle_wh = summary["bundle_energy_wh"]
+    directory.summary.write_text(
+        json.dumps(summary | {"energy_wh": summary["energy_wh"] - bundle_wh})
+    )
     violations = run_json_command("check", moved, exit_status=1)["violations"]
-    assert [violation["code"] for violation in violations] == ["summary-mismatch"]
+    assert {violation["code"] for violation in violations} == {"summary-mismatch"}
 
 
 def test_coordinator_of_an_earlier_job_stores_no_debit(etcd_settings, tmp_path):
@@ -108,4 +112,5 @@ def test_reserve_margin_is_not_zero_after_host_zero_is_replaced(start_host, tmp_
     for path in lost_directory.glob("history/host-0-*.jsonl"):
         shutil.copy(path, directory.history)
     expected_wh = summarize_log(LogReader(directory)).build_summary()["min_reserve_margin_wh"]
-    assert expected_wh - 1 < summary["min_reserve_margin_wh"] <= expected_wh + 0.01
+    assert summary["min_reserve_margin_wh"] == expected_wh
+    assert "min_reserve_margin_wh" not in str(check_run(directory.root).violations)

@@ -3,9 +3,7 @@
 import contextlib
 import json
 import shutil
-import signal
 
-from cluster.test_debit_replication import ORBIT_JOB
 from cluster.test_log_identity import (
     ENVIRONMENT,
     SHORT_JOB,
@@ -13,13 +11,9 @@ from cluster.test_log_identity import (
     start_hosts,
     wait_for_exits,
 )
-from cluster_support import GATE_EPOCH, stop_launchers
 from etcd_support import SECRET
 from known_issues.support import guard_setup, mark_known_issue
 
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.transport.credentials import derive_credentials
 
@@ -44,17 +38,3 @@ def test_finished_backup_is_refused_after_an_extension_under_format_3(
         with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
             downgrade_archive_marker(log, 3)
     extend_host(paths[0], "--set=cluster.stall_timeout_s=2").wait(exit_status=1)
-
-
-@mark_known_issue("without replicated debits, the log's level is the only lower bound")
-def test_reserve_margin_is_not_zero_without_replicated_debits(start_host):
-    with guard_setup():
-        launchers = start_hosts(start_host, ORBIT_JOB, is_gated=True)
-        launchers[0].advance_to_epoch(GATE_EPOCH)
-        stop_launchers(launchers, signal.SIGINT)
-        directory = RunDirectory(launchers[0].directory)
-        shutil.rmtree(directory.root)
-        wait_for_exits(start_hosts(start_host, ORBIT_JOB), 4, 0, 0)
-        directory.replicated_debits.unlink()
-        summary = summarize_log(LogReader(directory)).build_summary()
-    assert summary["min_reserve_margin_wh"] > 1

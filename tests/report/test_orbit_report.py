@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.checker.run_files import read_world
+from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_findings import list_caveats
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
-from orbital_rebalancer.runs.batteries import compute_min_levels
+from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LogReader
 
@@ -102,9 +103,11 @@ def test_battery_levels_include_the_loads_that_the_log_omits(tmp_path):
     margin_wh = pandas.read_csv(tmp_path / "report-files/battery.csv")["margin_wh"].min()
     assert margin_wh == pytest.approx(result.summary["min_reserve_margin_wh"], abs=1e-6)
     assert margin_wh < result.summary["logged_reserve_margin_wh"] - 1e-3
-    world = read_world(directory)
+    world, loads = read_world(directory), read_loads(directory, Debited, LoadDebited)
     for end_s, rows in result.satellites.groupby("mission_time_s"):
-        expected_wh = compute_min_levels(directory, world, end_s, {}, world.initial_wh)
+        durations_s = (loads["end_s"].clip(max=end_s) - loads["start_s"]).clip(min=0)
+        spent_j = np.bincount(loads["satellite"], durations_s * loads["power_w"], len(rows))
+        expected_wh = world.initial_wh - spent_j / 3600
         for column in ("battery_wh", "min_battery_wh"):
             assert rows[column].to_numpy() == pytest.approx(expected_wh, abs=1e-6)
 
@@ -117,9 +120,7 @@ def test_the_page_names_the_leader(open_report, orbit_run):
 
 
 @pytest.mark.parametrize("first_missing_epoch", [0, 3])
-def test_battery_levels_use_the_log_for_satellites_with_missing_debits(
-    orbit_run, tmp_path, first_missing_epoch
-):
+def test_battery_levels_need_no_recorded_debit(orbit_run, tmp_path, first_missing_epoch):
     """A host of an unfinished run has no debits, or only the older ones, of the other hosts."""
     directory = RunDirectory(shutil.copytree(orbit_run, tmp_path / "run"))
     directory.summary.unlink()
@@ -132,11 +133,6 @@ def test_battery_levels_use_the_log_for_satellites_with_missing_debits(
                 if not is_foreign or event["epoch"] < first_missing_epoch:
                     file.write(line)
     actual = orbital.open_run(directory.root).satellites
-    commits = [epoch.commit for epoch in LogReader(directory).read_epochs() if epoch.is_in_results]
-    is_local = actual["satellite"].isin(actual["satellite"][:2])
-    pandas.testing.assert_frame_equal(actual[is_local], expected[is_local])
-    last_rows = actual[~is_local & (actual["epoch"] == commits[-1].epoch)]
-    assert (last_rows["battery_wh"] <= commits[-1].levels_wh[2:]).all()
-    assert (last_rows["min_battery_wh"] <= commits[-1].min_levels_wh[2:]).all()
-    logged_wh = np.min([commit.min_levels_wh for commit in commits], axis=0)
-    assert (read_run(directory).lowest_levels_wh[2:] <= logged_wh[2:]).all()
+    pandas.testing.assert_frame_equal(actual, expected)
+    expected_wh = read_run(RunDirectory(orbit_run)).lowest_levels_wh
+    assert read_run(directory).lowest_levels_wh.tolist() == expected_wh.tolist()

@@ -11,6 +11,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import run_files
+from orbital_rebalancer.checker.charged_loads import list_bundle_charges
 from orbital_rebalancer.checker.commit_log import Entry, LogReplay, Term, replay_log
 from orbital_rebalancer.checker.event_tables import build_memory_file
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
@@ -28,8 +29,9 @@ from orbital_rebalancer.checker.rollback import (
 )
 from orbital_rebalancer.checker.stated_losses import check_stated_losses
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
-from orbital_rebalancer.checker.summary import check_summary
+from orbital_rebalancer.checker.summary import MarginRules, check_summary
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
@@ -162,10 +164,17 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        lost_loads = list_lost_loads(directory, history.list_events(LoadDebited))
-        debits = debits._replace(bundle_loads=np.vstack([debits.bundle_loads, *lost_loads]))
-        compute_bounds = partial(replay.compute_margin_bounds, read_replicated_debits(directory))
-        check_summary(summary, log, history, scenario, world, debits, compute_bounds, findings)
+        compute_bounds = None
+        if summary.get("format_version") in range(FIRST_FACT_FORMAT_VERSION):
+            lost_loads = list_lost_loads(directory, history.list_events(LoadDebited))
+            bundle_loads = np.vstack([debits.bundle_loads, *lost_loads])
+            replicated = read_replicated_debits(directory)
+            compute_bounds = partial(replay.compute_margin_bounds, replicated)
+        else:
+            bundle_loads = list_bundle_charges(log)[:, 1:]
+        margins = MarginRules(replay.compute_charged_margin, compute_bounds)
+        debits = debits._replace(bundle_loads=bundle_loads)
+        check_summary(summary, log, history, scenario, world, debits, margins, findings)
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")

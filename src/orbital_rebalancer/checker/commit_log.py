@@ -93,6 +93,8 @@ class LogReplay:
         self.finish: Finish | None = None
         self.facts: dict[int, FactRecord] = {}
         """By entry index."""
+        self.refusals: list[tuple[int, int, int, int]] = []
+        """(epoch, attempt, satellite, admission) of every commit, even a void one."""
         self.last_plan: Plan | None = None
         self.final_stores: dict[int, Ranges] | None = None
         """By satellite, the intact tiles in the Inventories entries after last_plan, if any."""
@@ -188,6 +190,9 @@ class LogReplay:
                 columns.append((handoffs["transfer"][epochs == epoch], transfer_count))
             if outcome := record.get_round():
                 columns.append((outcome.contributions["satellite"], satellite_count))
+            attempts, refusers, _ = np.reshape(record.refusals, (-1, 3)).T
+            columns.append((attempts, len(self.epochs[record.epoch - 1].plans)))
+            columns.append((refusers, satellite_count))
             holders = [row[0] for row in (*record.returns, *record.unlisted_copies)]
             columns.append((np.array(holders), satellite_count))
             nodes = [hop[1:] for attempt in record.missed_hops for hop in attempt or ()]
@@ -292,6 +297,7 @@ class LogReplay:
     def _add_commit(self, commit: Commit, state: ChainState) -> ChainState:
         epoch, outcome = self.epochs[commit.epoch - 1], commit.get_round()
         schedule, commit = epoch.plans[-1].schedule, replace(commit, model=None)
+        self.refusals += ((commit.epoch, *refusal) for refusal in commit.refusals)
         if not (commit.outage_s >= 0 and commit.time_s == schedule.deadline_s + commit.outage_s):
             self._findings.add_violation(
                 "time-not-increasing",

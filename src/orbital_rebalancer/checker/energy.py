@@ -11,6 +11,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.charged_loads import list_bundle_charges, list_plan_charges
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
@@ -241,10 +242,22 @@ class EnergyCheck:
         margin_wh = levels_wh[times_s <= mission_time_s].min() - self._world.reserve_wh[satellite]
         return DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
 
+    def compute_charged_margin(self, mission_time_s: float) -> float:
+        """Return the lowest margin that the log's charges leave. No satellite acts below 0."""
+        log, world, queries_s = self._log, self._world, np.array([0.0, mission_time_s])
+        rows = np.concatenate((list_plan_charges(log, world), list_bundle_charges(log)))
+        groups = _group_rows(rows[:, 0].astype(int), rows[:, 1:], log.satellite_count)
+        minima_wh = []
+        for satellite, (charges, sunlit) in enumerate(zip(groups, self._sunlit, strict=True)):
+            loads = np.concatenate((charges, sunlit[sunlit[:, 0] < mission_time_s]))
+            times_s, levels_wh = self._compute_levels(satellite, loads, queries_s)
+            minima_wh.append(levels_wh[times_s <= mission_time_s].min())
+        return max(float((minima_wh - world.reserve_wh).min()), 0.0)
+
     def compute_margin_bounds(
         self, satellites: IntArray, replicated: list[LoadDebited], mission_time_s: float
     ) -> FloatArray:
-        """Return the margins of satellites if each executed all plans without a recorded debit."""
+        """For format 7: the margins of satellites if each executed all plans without a debit."""
         world, history, minima_wh = self._world, self._history, []
         parts = [np.empty(0, LOAD)]
         for plan, index, _ in self._log.plans.values():

@@ -131,6 +131,9 @@ class Replay:
             findings.add_violation("budget-exceeded", message)
         return total
 
+    def compute_charged_margin(self) -> float:
+        return self._energy.compute_charged_margin(self._mission_time_s)
+
     def compute_margin_bounds(
         self, replicated: list[LoadDebited], satellites: IntArray
     ) -> FloatArray:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Mapping
 from itertools import pairwise
 from statistics import fmean
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -35,6 +36,14 @@ _ZERO_DEFAULT_KEYS = (
     "restoration_energy_wh",
 )
 """These are 0 in a run without a lease, or without an epoch after its target."""
+
+
+class MarginRules(NamedTuple):
+    """Both apply only if the levels in the commits are not exact."""
+
+    compute_charged_margin: Callable[[], float]
+    compute_recorded_bounds: Callable[[IntArray], FloatArray] | None
+    """Set for a summary of format 7, whose margin followed from the history."""
 
 
 def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, int]:
@@ -247,7 +256,7 @@ def check_summary(
     scenario: Scenario,
     world: WorldRecord,
     debits: DebitSummary,
-    compute_margin_bounds: Callable[[IntArray], FloatArray],
+    margins: MarginRules,
     findings: Findings,
 ) -> None:
     """Recompute the headline numbers."""
@@ -306,11 +315,16 @@ def check_summary(
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]
-        if log.first_lease or has_prepaid_hops:
+        is_estimated = log.first_lease or has_prepaid_hops
+        if is_estimated and margins.compute_recorded_bounds:
             # A satellite with a missing debit has only estimates of its margin.
             satellites = np.flatnonzero(_find_missing_debits(log, history, commits))
-            caps_wh = np.maximum(margins_wh[satellites], compute_margin_bounds(satellites))
+            bounds_wh = margins.compute_recorded_bounds(satellites)
+            caps_wh = np.maximum(margins_wh[satellites], bounds_wh)
             expected["min_reserve_margin_wh"] = float(caps_wh.min(initial=debits.min_margin_wh))
+        elif is_estimated:  # The charges must also cover the debits.
+            margin_wh = min(margins.compute_charged_margin(), debits.min_margin_wh)
+            expected["min_reserve_margin_wh"] = margin_wh
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
         candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
         model = max(candidates, key=lambda candidate: candidate.accuracy)

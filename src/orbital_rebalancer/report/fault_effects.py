@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
-from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.report.run_data import RunData, get_active_duration
 
 UNATTRIBUTED_KIND = "unattributed"
@@ -196,7 +196,7 @@ def _add_tile_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -
         table.add_costs(coverage.is_affecting[:, -1], **costs)
 
 
-def _format_target(run: RunData, fault: FaultInjected) -> str:
+def _format_target(run: RunData, fault: ScheduledFault) -> str:
     if fault.includes_coordinator and len(fault.targets) == run.satellite_count:
         return "all"
     names = [run.node_names[target] for target in fault.targets]

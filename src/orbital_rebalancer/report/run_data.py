@@ -11,7 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
-from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.account.energy_account import compute_failed_energy
@@ -20,7 +20,6 @@ from orbital_rebalancer.runs.account.tile_account import TileFlows, compute_tile
 from orbital_rebalancer.runs.account.time_account import Period
 from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.epoch_costs import find_emptied_satellites, find_missed_updates
-from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary
@@ -35,7 +34,7 @@ from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
 from orbital_rebalancer.scenario.schema import Scenario
 
 NO_LINKS = LinkColumns._make([np.empty(0, np.int64)] * 3 + [np.empty(0)] * 4)
-_DERIVED_KEYS = (*ACCOUNT_KEYS, "missing_tile_counts")
+_DERIVED_KEYS = (*ACCOUNT_KEYS, "missing_tile_counts", "unverified_tile_count")
 """The report takes these from the records, even if summary.json has other values."""
 
 
@@ -112,7 +111,7 @@ class RunData:
     rounds: list[RoundRow]
     versions: list[RoundRow]
     move_reasons: list[MoveReason]
-    faults: list[FaultInjected]
+    faults: list[ScheduledFault]
 
     @property
     def satellite_count(self) -> int:
@@ -178,11 +177,11 @@ def read_run(directory: RunDirectory) -> RunData:
         rounds=account.rounds,
         versions=account.versions,
         move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
-        faults=read_injected_faults(directory) if summary["fault_count"] else [],
+        faults=reader.facts.faults.list_struck_faults(),
     )
 
 
-def get_active_duration(fault: FaultInjected) -> float:
+def get_active_duration(fault: ScheduledFault) -> float:
     """Return the seconds for which fault stays active."""
     return 0.0 if fault.kind in OLD_COPY_FAULT_KINDS else fault.duration_s
 

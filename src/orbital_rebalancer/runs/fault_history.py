@@ -128,11 +128,6 @@ def read_loads(
     return build_load_rows(_merge_debits(included))
 
 
-def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:
-    """Return (start_s, end_s, power_w) of each parcel's hop and each standby's step."""
-    return sorted(load[1:] for load in read_loads(directory, LoadDebited).tolist())
-
-
 def read_parcel_hops(directory: RunDirectory) -> RecordArray:
     """Return each transmission of a parcel as a HOP row, ordered by start_s."""
     rows = set()

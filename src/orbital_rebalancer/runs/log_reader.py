@@ -7,12 +7,11 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.checker.run_files import open_log, read_scenario
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.orbit.lease_manager import SILENCE_REASON
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry, get_author
-from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.log import (
     ChainRecord,
     Commit,
@@ -29,7 +28,6 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.runs.history_facts import collect_inventories
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 class LoggedEpoch(NamedTuple):
@@ -94,7 +92,7 @@ class LogReader:
 
     def __init__(self, directory: RunDirectory) -> None:
         self.directory = directory
-        self.scenario = read_stored_scenario(directory.scenario)
+        self.scenario = read_scenario(directory)
         self.genesis = read_genesis(directory)
         self.term_count = 0
         self.facts = LoggedFacts()
@@ -201,6 +199,6 @@ class LogReader:
                     elif isinstance(record, Commit) and record.get_round() is not None:
                         self.has_later_round = True
                     yield record, time_s
-        if self.genesis.format_version < FIRST_FACT_FORMAT_VERSION:
+        if self.facts.has_older_genesis:
             names, last_plan = self.genesis.node_names, self.facts.last_plan
             self.facts.add_inventories(collect_inventories(self.directory, names, last_plan))

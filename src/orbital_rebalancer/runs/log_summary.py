@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.checker.run_files import has_started_log, read_contacts, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import replace_missing_count
@@ -12,7 +12,7 @@ from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.account.run_account import ACCOUNT_KEYS, RunAccount
-from orbital_rebalancer.runs.batteries import compute_min_levels
+from orbital_rebalancer.runs.batteries import LevelReplay
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LogReader
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
@@ -41,7 +41,6 @@ class LogSummary:
         """The state at the target, or else at the last commit within the horizon."""
         self.best = self.final = self.committed
         self.min_levels_wh = reader.genesis.levels_wh
-        self._reported_by_epoch: dict[int, BoolArray] = {}
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
 
     @property
@@ -71,7 +70,6 @@ class LogSummary:
         if epoch.is_in_results:
             self.committed = epoch.committed
             self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
-            self._reported_by_epoch[commit.epoch] = commit.reported.copy()
             self.max_planning_wall_s = max(self.max_planning_wall_s, plans[0].planning_wall_s)
             self.max_plan_age_s = max(self.max_plan_age_s, plans[0].schedule.plan_age_s)
 
@@ -135,17 +133,12 @@ class LogSummary:
     def compute_lowest_levels(self) -> FloatArray:
         """Return each satellite's lowest level up to mission_time_s, in watt-hours.
 
-        They follow from the debits, unless the levels in the log are exact.
+        They follow from the charged loads, unless the levels in the commits are exact.
         """
-        if not self._reader.has_exact_levels:
-            return compute_min_levels(
-                self._reader.directory,
-                self._world,
-                self.mission_time_s,
-                self._reported_by_epoch,
-                self.min_levels_wh,
-            )
-        return self.min_levels_wh
+        if self._reader.has_exact_levels:
+            return self.min_levels_wh
+        replay = LevelReplay(self._reader.directory, self._world)
+        return replay.integrate_until(self.mission_time_s)[1]
 
     def _summarize_margins(self) -> dict[str, float]:
         world, levels_wh = self._world, self.compute_lowest_levels()

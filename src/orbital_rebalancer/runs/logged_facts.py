@@ -1,9 +1,13 @@
-"""The faults and the final inventories of a run, from its commit log."""
+"""The faults, the final inventories and the charges of a run, from its commit log."""
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.compat.reading.bundle_loads import read_recorded_bundle_loads
+from orbital_rebalancer.records.charges import list_charged_loads
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import Fact, HostInventory, Inventories
-from orbital_rebalancer.records.fault_set import FaultSet
-from orbital_rebalancer.records.log import LogRecord, Plan
+from orbital_rebalancer.records.facts import Charge, Fact, HostInventory, Inventories
+from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION, FaultSet
+from orbital_rebalancer.records.log import Genesis, LogRecord, Plan
+from orbital_rebalancer.records.run_directory import RunDirectory
 
 
 class LoggedFacts:
@@ -16,6 +20,9 @@ class LoggedFacts:
         self.has_logged_inventories = False
         """Whether host 0 has logged the inventories that it had after the last plan."""
         self.last_plan: Plan | None = None
+        self.has_older_genesis = False
+        """Whether the job began under a format whose log had no facts."""
+        self._charges: list[Charge] = []
 
     def add_record(self, record: LogRecord) -> None:
         if isinstance(record, Plan):
@@ -23,8 +30,18 @@ class LoggedFacts:
         elif isinstance(record, Inventories):
             self.add_inventories(record)
             self.has_logged_inventories = True
+        elif isinstance(record, Charge):
+            self._charges.append(record)
         elif isinstance(record, Fact):
             self.faults.add_fact(record)
+        elif isinstance(record, Genesis):
+            self.has_older_genesis = record.format_version < FIRST_FACT_FORMAT_VERSION
+
+    def list_bundle_loads(self, directory: RunDirectory) -> RecordArray:
+        """Return the LOAD rows of each parcel's hop and each standby's step."""
+        if self.has_older_genesis and not self._charges:
+            return read_recorded_bundle_loads(directory)
+        return list_charged_loads(self._charges)
 
     def add_inventories(self, inventories: Inventories) -> None:
         self.faults.add_fact(inventories)

@@ -93,8 +93,6 @@ class HistoryWriter:
         self._events.append(event)
         if isinstance(event, _UNBUFFERED_EVENTS):
             self.flush()
-        if isinstance(event, LoadDebited):  # energy_wh has no other record of this debit
-            os.fdatasync(self._descriptor)
 
     def write(self, event: HistoryEvent) -> None:
         """Append event now."""

@@ -26,7 +26,6 @@ from orbital_rebalancer.runs.account.time_account import (
     sum_time_parts,
 )
 from orbital_rebalancer.runs.epoch_costs import count_eligible_satellites, find_missed_updates
-from orbital_rebalancer.runs.fault_history import read_unplanned_loads
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LoggedVersion, LogReader
 from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow, TransferRow, update_transfers
@@ -110,7 +109,7 @@ class RunAccount:
             self.mission_time_s,
             list_uncommitted_epochs(reader, self._world),
             {plan.epoch: plan.schedule for plan in plans},
-            read_unplanned_loads(reader.directory) if reader.orbit_head_hash else [],
+            sorted(load[1:] for load in reader.facts.list_bundle_loads(reader.directory).tolist()),
         )
 
     def add_record(self, record: LoggedRecord) -> None:

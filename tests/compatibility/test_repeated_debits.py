@@ -1,8 +1,8 @@
-"""The summary's energy counts a repeated action twice, and a repeated record once."""
+"""The energy of an older run counts a repeated action twice, and a repeated record once."""
 
+from orbital_rebalancer.compat.reading.bundle_loads import read_recorded_bundle_loads
 from orbital_rebalancer.records.history import LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import read_unplanned_loads
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 
 
@@ -13,4 +13,4 @@ def test_step_that_a_standby_takes_again_is_charged_again(tmp_path):
     for load in (loads[0], loads[0], loads[1]):
         history.write(LoadDebited(11, "step 10", [load]))
     history.close()
-    assert read_unplanned_loads(directory) == loads
+    assert read_recorded_bundle_loads(directory).tolist() == [(11, *load) for load in loads]
