@@ -3,10 +3,12 @@
 import os
 import shutil
 import time
+from collections import Counter
 
 import pytest
 
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
+from orbital_rebalancer.storage.run_registry import list_logs
 
 SECRET = "a secret for the tests only"
 
@@ -47,3 +49,11 @@ def find_leader(cluster):
 
 def read_payloads(log):
     return [entry.payload for entry in log.read_entries()]
+
+
+def count_log_entries(endpoints, credentials):
+    """Return the entry count of each run name that has keys in etcd."""
+    counts = Counter()
+    for row in list_logs(endpoints, credentials):
+        counts[row.run_name] += row.entry_count
+    return dict(counts)

@@ -10,7 +10,14 @@ import psutil
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
 from cluster.test_log_identity import send_signals
-from cluster_support import GATE_EPOCH, HOST_COUNT, SCENARIO, get_outcome, stop_launchers
+from cluster_support import (
+    GATE_EPOCH,
+    HOST_COUNT,
+    SCENARIO,
+    get_outcome,
+    read_records,
+    stop_launchers,
+)
 from etcd_support import SECRET
 
 import orbital_rebalancer as orbital
@@ -86,6 +93,7 @@ def test_status_and_open_run_read_the_log_of_a_killed_run(
     with contextlib.closing(log):
         wait_until(lambda: read_last_commit().epoch == GATE_EPOCH - 1)
         version = read_last_commit().model.version
+    wait_until(lambda: read_records(directory, Commit)[-1].epoch == GATE_EPOCH - 1)
     monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
     assert orbital.open_run(directory).summary["model_version"] == version
     launcher.stop(signal.SIGKILL)
@@ -93,12 +101,9 @@ def test_status_and_open_run_read_the_log_of_a_killed_run(
     assert run_json_command("status", directory)["model_version"] == version
     assert len(orbital.open_run(directory).rounds) == version
     assert sorted(directory.rglob("*")) == paths
-    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET[::-1])
-    status = run_json_command("status", directory)
-    assert status["model_version"] == version - 1
-    assert "cannot read the commit log from etcd" in status["warnings"][-1]
-    with pytest.raises(orbital.InputError, match="cannot read the commit log from etcd"):
-        orbital.open_run(directory)
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET[::-1])  # The mirror needs no etcd.
+    assert run_json_command("status", directory)["model_version"] == version
+    assert len(orbital.open_run(directory).rounds) == version
 
 
 def advance_killed_run(start_launcher, directory):

@@ -1,4 +1,4 @@
-"""The other hosts neither apply limits that host 0 refuses, nor let it finish without a model."""
+"""Whoever logs new limits validates them, and host 0 does not finish without a model."""
 
 import contextlib
 import shutil
@@ -32,16 +32,15 @@ DRAINING_SETTINGS = SETTINGS | {
 }
 SHORT_WAIT = "--set=cluster.stall_timeout_s=3", "--set=cluster.failure_timeout_s=0.2"
 TAKEOVER_MODULE = """
-from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runtime.mirror import MirroredLog
 
-append_entry = StoppedLog._append_entry
+append = MirroredLog.append
 
-def append_entry_after_takeover(self, log, *arguments):
-    append = log.append
-    log.append = lambda term, *entry: (log.acquire_term(term, "a standby"), append(term, *entry))
-    append_entry(self, log, *arguments)
+def append_after_takeover(self, term, *entry):
+    self.acquire_term(term, "a standby")
+    append(self, term, *entry)
 
-StoppedLog._append_entry = append_entry_after_takeover
+MirroredLog.append = append_after_takeover
 """
 
 
@@ -66,24 +65,14 @@ def run_until_interrupt(start_host, settings):
     return [launcher.directory for launcher in launchers]
 
 
-def test_budget_that_host_zero_refuses_is_applied_by_no_host(start_host, resume_hosts):
+def test_budget_below_the_charges_is_applied_by_no_host(start_host, resume_hosts):
     directories = run_until_interrupt(start_host, SETTINGS)
     options = "--set=training.energy_budget_wh=0.01", *SHORT_WAIT
-    errors = resume_hosts(directories, options, (2, 3, 3))
-    assert "cannot be lowered" in errors[0]
-    assert all("host 0 did not accept" in error for error in errors[1:])
+    errors = resume_hosts(directories, options, (2, 2, 2))
+    assert all("cannot be lowered" in error for error in errors)
     resume_hosts(directories, ["--set=training.energy_budget_wh=1e6"], (3, 0, 0))
     assert run_json_command("status", directories[0])["outcome"] == "horizon"
     assert run_json_command("check", directories[0])["verdict"] == "passed"
-
-
-def test_later_horizon_needs_host_zero_if_satellites_may_lead(start_host, resume_hosts):
-    directories = run_until_interrupt(start_host, SETTINGS | {"training.aggregator": "auto"})
-    option = "--set=training.horizon_s=350"
-    errors = resume_hosts(directories[1:], [option, *SHORT_WAIT], (3, 3))
-    assert all("host 0 did not accept" in error for error in errors)
-    resume_hosts(directories, [option], (3, 0, 0))
-    assert "training.horizon_s = 350" in run_json_command("status", directories[0])["reason"]
 
 
 def test_finish_waits_for_the_model_that_host_zero_lacks(start_host, resume_hosts):
@@ -132,7 +121,7 @@ def run_until_exit(start_host, settings, exit_status):
 
 
 def test_later_horizon_is_validated_with_the_gauges_of_other_hosts(
-    start_host, resume_hosts, tmp_path
+    start_host, resume_host, resume_hosts, tmp_path
 ):
     """Only sat4, on host 1, has less income than idle load."""
     (tmp_path / "overrides.csv").write_text("satellite,allowance_wh_per_orbit\nsat4,0\n")
@@ -144,45 +133,16 @@ def test_later_horizon_is_validated_with_the_gauges_of_other_hosts(
     option = "--set=training.horizon_s=3900"
     (error,) = resume_hosts(directories[:1], [option, *SHORT_WAIT], [2])
     assert "without the battery gauge of sat4" in error
-    resume_hosts(directories[1:2], [option, *SHORT_WAIT], [3])
+    other = resume_host(directories[1], option)
     (error,) = resume_hosts(directories[:1], [option], [2])
     assert "below energy.reserve_wh, sat4" in error
+    other.close()
     for path, content in histories.items():
         path.write_bytes(content)
     resume_hosts(directories, ["--set=training.horizon_s=200"], (3, 0, 0))
     assert run_json_command("check", directories[0])["verdict"] == "passed"
     (error,) = resume_hosts(directories[:1], [option, *SHORT_WAIT], [2])
     assert "without the battery gauge of sat4" in error
-
-
-def test_empty_host_zero_validates_a_lower_budget(start_host, resume_hosts):
-    directories = run_until_interrupt(start_host, SETTINGS)
-    shutil.rmtree(directories[0])
-    replacement = start_host(0, SETTINGS | {"training.energy_budget_wh": 0.01})
-    replacement.wait(exit_status=2)
-    assert "cannot be lowered" in replacement.read_stderr()
-    replacement = start_host(0, SETTINGS | {"training.energy_budget_wh": 1e6})
-    resume_hosts(directories[1:], ["--set=training.energy_budget_wh=1e6"], (0, 0))
-    replacement.wait(exit_status=3)
-    assert run_json_command("status", directories[0])["outcome"] == "horizon"
-
-
-def test_approval_expires_once_the_job_has_continued(start_host, start_launcher, resume_hosts):
-    settings = SETTINGS | {"training.horizon_s": 3000}
-    directories = run_until_interrupt(start_host, settings)
-    option = "--set=training.energy_budget_wh=1e6"
-    first = start_launcher(
-        directories[0], "resume", directories[0], option, environment=ENVIRONMENT
-    )
-    wait_until(lambda: len(first.list_children()) > 3)
-    first.stop(signal.SIGKILL)
-    settings |= {"cluster.failure_timeout_s": 1}
-    others = [start_host(index, settings, is_gated=True) for index in (1, 2)]
-    others[1].move_gate(GATE_EPOCH + 1)
-    others[0].advance_to_epoch(GATE_EPOCH + 1)
-    stop_launchers(others, signal.SIGINT)
-    errors = resume_hosts(directories[1:], [option, *SHORT_WAIT], (3, 3))
-    assert all("host 0 did not accept" in error for error in errors)
 
 
 def test_restoring_models_leaves_the_summary_unchanged(start_host, resume_hosts):
@@ -218,18 +178,24 @@ def test_fetching_a_model_adds_no_epoch_after_a_lease(start_host, resume_hosts):
         assert summary[key] == expected[key]
 
 
-def test_finish_needs_the_limits_under_which_the_others_continued(start_host, resume_hosts):
+def test_finish_takes_the_limits_under_which_the_others_continued(
+    start_host, start_launcher, resume_hosts
+):
     settings = SETTINGS | {"training.horizon_s": 3000, "training.energy_budget_wh": 1e5}
     directories = run_until_interrupt(start_host, settings)
-    settings |= {"cluster.failure_timeout_s": 1, "training.energy_budget_wh": 1e6}
-    others = [start_host(index, settings, is_gated=True) for index in (1, 2)]
+    options = "--set=cluster.failure_timeout_s=0.5", "--set=training.energy_budget_wh=1e6"
+    others = [
+        start_launcher(path, "resume", path, *options, environment=ENVIRONMENT, is_gated=True)
+        for path in directories[1:]
+    ]
     others[1].move_gate(GATE_EPOCH + 1)
     others[0].advance_to_epoch(GATE_EPOCH + 1)
     stop_launchers(others, signal.SIGINT)
     resume_hosts(directories[1:], ["--finish"], (0, 0))
-    (error,) = resume_hosts(directories[:1], ["--finish"], [2])
-    assert "has continued under training.energy_budget_wh = 1000000" in error
-    resume_hosts(directories[:1], ["--finish", "--set=training.energy_budget_wh=1e6"], [3])
+    (error,) = resume_hosts(directories[:1], ["--finish", "--set=training.horizon_s=4000"], [2])
+    assert "--finish changes no limit" in error
+    resume_hosts(directories[:1], ["--finish"], [3])
+    assert "energy_budget_wh = 1000000" in (directories[0] / "scenario.toml").read_text()
     assert orbital.check(directories[0]).violations == []
 
 
@@ -239,7 +205,7 @@ def send_signals(processes, signal_number):
             process.send_signal(signal_number)
 
 
-def test_paused_host_zero_needs_the_limits_under_which_the_others_finished(
+def test_paused_host_zero_takes_the_limits_under_which_the_others_finished(
     start_host, resume_hosts
 ):
     settings = SETTINGS | {"cluster.failure_timeout_s": 1, "training.energy_budget_wh": 1e5}
@@ -252,9 +218,9 @@ def test_paused_host_zero_needs_the_limits_under_which_the_others_finished(
     resume_hosts([launcher.directory for launcher in launchers[1:]], [option], (0, 0))
     launchers[0].release()
     send_signals(processes, signal.SIGCONT)
-    launchers[0].wait(exit_status=2)
-    assert "has finished under training.energy_budget_wh = 1000000" in launchers[0].read_stderr()
-    resume_hosts([launchers[0].directory], [option], [3])
+    launchers[0].wait(exit_status=3)
+    assert "energy_budget_wh = 1000000" in (launchers[0].directory / "scenario.toml").read_text()
+    assert orbital.check(launchers[0].directory).violations == []
 
 
 def test_gauges_are_published_again_after_the_log_is_archived(

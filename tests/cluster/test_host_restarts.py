@@ -20,7 +20,7 @@ def test_refused_horizon_changes_no_setting_and_the_host_rejoins(start_host):
     launchers[0].wait_for_middle_epoch()
     launchers[2].stop(signal.SIGKILL)
     expected = read_settings_files(launchers[2].directory)
-    start_host(2, settings | {"training.horizon_s": 20000}).wait(exit_status=2)
+    start_host(2, settings | {"training.horizon_s": 20000, "cluster.stall_timeout_s": 3}).wait(2)
     assert read_settings_files(launchers[2].directory) == expected
     returned = start_host(2, settings)
     wait_until(lambda: returned.process.poll() is not None or returned.find_satellite(8))

@@ -1,4 +1,4 @@
-"""`check` and `report` read the commit log of a killed run from etcd."""
+"""`check` and `report` read a killed run from its mirror, or else from etcd."""
 
 import re
 import signal
@@ -33,6 +33,9 @@ def test_killed_run_is_checked_and_reported(start_run, etcd_settings, tmp_path, 
     violations = run_json_command("check", directory, exit_status=1)["violations"]
     assert [violation["code"] for violation in violations] == ["tensor-file-lost"]
     monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET[::-1])
+    assert run_json_command("check", directory, exit_status=1)["violations"] == violations
+    for path in directory.glob("commit-log.sqlite*"):
+        path.unlink()
     for command in ("check", "report"):
         stderr = run_command(command, directory, exit_status=2).stderr
         assert "cannot read the commit log from etcd" in stderr
@@ -53,7 +56,6 @@ def continue_without_host_0(start_host, signal_number, overrides=None):
 def test_stopped_host_0_is_not_checked_against_later_epochs(start_host, aggregator):
     overrides = {"training.aggregator": aggregator}
     directory = continue_without_host_0(start_host, signal.SIGINT, overrides)[0].directory
-    (directory / "commit-log.sqlite").unlink(missing_ok=True)  # as if etcd had been unreachable
     result = run_json_command("check", directory, exit_status=4)
     assert result["violations"] == []
     assert result["counts"]["log_entry_count"] >= 2 * MIDDLE_EPOCH

@@ -1,12 +1,10 @@
 """A host uses only its own job's log, in the etcd of the other hosts, and provisions only once."""
 
 import contextlib
-import inspect
 import json
 import shutil
 import signal
 from functools import partial
-from pathlib import Path
 
 import psutil
 import pytest
@@ -21,16 +19,16 @@ from cluster_support import (
     stop_launchers,
     write_faults,
 )
-from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
-from etcd_support import SECRET
+from etcd_support import SECRET, count_log_entries
 from msgspec.structs import replace
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Limits
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
-from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
-from orbital_rebalancer.storage.memory_log import MemoryLog
+from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.storage.run_registry import create_run
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
@@ -38,23 +36,11 @@ SHORT_JOB = SETTINGS | {"training.horizon_s": 150}
 FAILOVER = {"cluster.failure_timeout_s": 1, "cluster.standby_count": 2}
 HANDOVER_BYTES = 2**16
 """More than the newest model of the scenario, and less than all of them."""
-COORDINATOR_ID_PATCH = """
-import os
-from orbital_rebalancer.runtime.election import Election
-
-initialize = Election.__init__
-
-def record_process_id(self, host, *arguments):
-    host.directory.root.with_suffix(".pid").write_text(str(os.getpid()))
-    initialize(self, host, *arguments)
-
-Election.__init__ = record_process_id
-"""
 DELETION_KILL_PATCH = """
 import signal
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 
-StoppedLog.delete_from_etcd = lambda self: signal.raise_signal(signal.SIGKILL)
+StoppedLog.delete_from_etcd = lambda self, head: signal.raise_signal(signal.SIGKILL)
 """
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
 
@@ -71,6 +57,12 @@ def wait_for_exits(launchers, *exit_statuses):
 
 def wait_for_stage(launcher, text):
     wait_until(lambda: text in launcher.read_stderr() or launcher.process.poll() is not None)
+
+
+def delete_run_name(etcd_access, tmp_path):
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    options = "--delete", tmp_path.name, "--secret-file", secret_path
+    run_command("free-etcd", ",".join(etcd_access[0]), *options)
 
 
 def finish_without_host(start_host, index, settings, exit_statuses):
@@ -116,24 +108,17 @@ def test_tiles_that_were_generated_for_a_lost_log_never_join_the_job(
     start_host, resume_host, etcd_access, tmp_path
 ):
     settings = SHORT_JOB | {"ground.archive": "false", "planner.policy": "none"}
-    launchers = start_hosts(start_host, settings)
-    wait_for_exits(launchers, 3, 0, 0)
-    endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        log.clear_archive()  # as in a new etcd
+    wait_for_exits(launchers := start_hosts(start_host, settings), 3, 0, 0)
+    delete_run_name(etcd_access, tmp_path)  # as in a new etcd
     shutil.rmtree(launchers[2].directory)
-    replacement = start_host(2, settings | {"training.horizon_s": 300})
-    wait_until(lambda: (replacement.directory / "satellites").exists())
+    stray = start_host(2, settings | {"training.horizon_s": 300})
+    wait_for_stage(stray, "Waiting for 3 hosts")
+    assert any(stray.directory.glob("satellites/*/segment-*"))
     option = "--set=training.horizon_s=300"
-    refused = resume_host(launchers[0].directory, option)
-    refused.wait(exit_status=2)
-    assert "hosts [2] found no trace" in refused.read_stderr()
-    replacement.close()
-    shutil.rmtree(replacement.directory)
-    replacement = start_host(2, settings | {"training.horizon_s": 300})
-    wait_for_stage(replacement, WAITING_STAGE)
     resumed = [resume_host(launcher.directory, option) for launcher in launchers[:2]]
-    wait_for_exits([*resumed, replacement], 3, 0, 0)
+    stray.wait(exit_status=2)
+    assert "different run ids" in stray.read_stderr()
+    wait_for_exits([*resumed, start_host(2, settings)], 3, 0, 0)
     summary = json.loads((launchers[0].directory / "summary.json").read_text())
     assert len(summary["missing_tile_counts"]) == 3
 
@@ -170,10 +155,10 @@ def test_late_host_zero_reopens_only_a_job_that_finished_under_other_limits(
     others = [resume_host(path, "--set=training.horizon_s=401") for path in directories[1:]]
     wait_for_exits(others, 0, 0)
     is_reopened, option = late_horizon_s != 401, f"--set=training.horizon_s={late_horizon_s}"
-    for options in [] if is_reopened else [[], ["--finish"], ["--set=training.horizon_s=400.5"]]:
-        refused = resume_host(directories[0], *options)
-        refused.wait(exit_status=2)
-        assert "has finished under training.horizon_s = 401" in refused.read_stderr()
+    if not is_reopened:
+        (refused := resume_host(directories[0], "--set=training.horizon_s=400.5")).wait(2)
+        assert "training.horizon_s was 401" in refused.read_stderr()
+        option = "--set=cluster.stall_timeout_s=300"  # Host 0 reads the limits from the log.
     resumed = [resume_host(path, option) for path in directories[: 3 if is_reopened else 1]]
     wait_for_exits(resumed, *(3, 0, 0)[: len(resumed)])
     summary = json.loads((directories[0] / "summary.json").read_text())
@@ -211,34 +196,19 @@ def test_other_hosts_wait_until_host_zero_has_reopened_the_job(start_host, resum
     wait_for_exits([resume_host(launchers[0].directory, option), *others], 0, 0, 0)
 
 
-def test_name_of_an_archived_log_serves_a_new_job(start_host, etcd_access, tmp_path, reference):
-    endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        log.archive_log()
-    stale_name = f"{tmp_path.name}/tensors"
-    with contextlib.closing(EtcdLog(endpoints, stale_name, credentials)) as log:
-        log.append(log.acquire_term(0, "1"), 0, b"a file of a deleted job")
-    launchers = [start_host(index, SETTINGS) for index in (1, 2)]
-    wait_for_stage(launchers[0], WAITING_STAGE)
-    assert get_outcome(start_host(0, SETTINGS).wait()) == get_outcome(reference)
-    wait_for_exits(launchers, 0, 0)
-
-
 def test_another_jobs_log_is_refused_and_keeps_its_files(start_host, etcd_access, tmp_path):
     settings = FAILOVER | {"training.aggregator": "ground"}
     finish_without_host(start_host, 0, settings, (0, 0))
-    names = {name for name in list_log_names(*etcd_access) if name.startswith(tmp_path.name)}
+    names = {name for name in count_log_entries(*etcd_access) if name.startswith(tmp_path.name)}
     assert len(names) == 4  # the log, the tensors and two histories
     for index in range(HOST_COUNT):
         shutil.rmtree(tmp_path / f"host-{index}")
     launchers = start_hosts(start_host, settings | {"seed": 5})
     wait_for_exits(launchers, 2, 2, 2)
     assert all("belongs to another job" in launcher.read_stderr() for launcher in launchers)
-    assert names <= set(list_log_names(*etcd_access))
-    (secret_path := tmp_path / "secret").write_text(SECRET)
-    options = "--delete", tmp_path.name, "--secret-file", secret_path
-    run_command("free-etcd", ",".join(etcd_access[0]), *options)
-    assert names.isdisjoint(list_log_names(*etcd_access))
+    assert names <= set(count_log_entries(*etcd_access))
+    delete_run_name(etcd_access, tmp_path)
+    assert names.isdisjoint(count_log_entries(*etcd_access))
     launchers = start_hosts(start_host, SHORT_JOB | {"seed": 5})
     wait_for_exits(launchers, 3, 0, 0)
 
@@ -297,9 +267,7 @@ def test_backup_of_all_hosts_continues_after_its_name_is_deleted(
         shutil.rmtree(launcher.directory)
         shutil.move(backup, launcher.directory)
     extend_job(180, 1)
-    (secret_path := tmp_path / "secret").write_text(SECRET)
-    options = "--delete", tmp_path.name, "--secret-file", secret_path
-    run_command("free-etcd", ",".join(etcd_access[0]), *options)
+    delete_run_name(etcd_access, tmp_path)
     extend_job(180, 3, 0, 0)
     assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"
 
@@ -359,26 +327,16 @@ def test_backup_of_a_stopped_run_continues_after_the_run_has_finished(
     assert resume_host(original.directory).wait()["model_sha256"] == reference["model_sha256"]
 
 
-def test_copy_of_a_host_is_refused_and_a_replacement_adopts_the_stored_job_id(
-    start_host, resume_host, tmp_path
-):
+def test_copy_of_a_host_is_refused_and_a_replacement_joins(start_host, resume_host, tmp_path):
     launchers = start_hosts(start_host, SETTINGS, is_gated=True)
     launchers[0].wait_for_middle_epoch()
     stop_launchers(launchers, signal.SIGKILL)
     copy = resume_host(shutil.copytree(launchers[0].directory, tmp_path / "copy"), "--finish")
     copy.wait(exit_status=2)
     assert "is a copy of" in copy.read_stderr()
-    # Stands for a release whose job id covers more scenario keys.
-    (tmp_path / "release").mkdir()
-    (tmp_path / "release" / "sitecustomize.py").write_text(
-        "from orbital_rebalancer.runs import identity\n"
-        "identity.compute_job_id = lambda description: 'id of a later release'\n"
-    )
-    environment = {"PYTHONPATH": str(tmp_path / "release")}
     shutil.rmtree(launchers[0].directory)
-    others = [start_host(index, SETTINGS, environment) for index in (1, 2)]
-    wait_for_stage(others[0], "Waiting for 3 hosts")
-    summary = start_host(0, SETTINGS, environment).wait(exit_status=4)  # host 0's history is lost
+    others = [start_host(index, SETTINGS) for index in (1, 2)]
+    summary = start_host(0, SETTINGS).wait(exit_status=4)  # host 0's history is lost
     assert (summary["reached_target"], summary["violations"]) == (True, [])
     wait_for_exits(others, 0, 0)
     assert len(list_events(summary, "HostStarted")) == 5
@@ -410,9 +368,6 @@ def test_empty_host_zero_extends_a_finished_job(start_host, resume_host):
     settings |= {"training.target_accuracy": 0.999, "training.stop_on_plateau": "false"}
     directory = finish_without_host(start_host, 0, settings, (0, 0)).directory
     shutil.rmtree(directory)
-    refused = start_host(0, settings | {"training.horizon_s": 300})
-    refused.wait(exit_status=2)
-    assert "has finished under training.horizon_s = 400" in refused.read_stderr()
     others = [
         resume_host(directory.with_name(f"host-{index}"), "--set=training.horizon_s=600")
         for index in (1, 2)
@@ -429,25 +384,27 @@ def test_refused_empty_host_zero_can_be_launched_again(start_host):
     launchers[0].wait_for_middle_epoch()
     launchers[0].stop(signal.SIGKILL)
     shutil.rmtree(launchers[0].directory)
-    start_host(0, SETTINGS | {"training.horizon_s": 20000}).wait(exit_status=2)
+    refused = start_host(0, SETTINGS | {"training.horizon_s": 20000, "cluster.stall_timeout_s": 5})
+    refused.wait(exit_status=2)
+    assert "training.horizon_s = 10000.0 (here: 20000.0)" in refused.read_stderr()
     launchers[0] = start_host(0, SETTINGS)
     for launcher in launchers:
         launcher.release()
     assert wait_for_exits(launchers, 4, 0, 0)[0]["violations"] == []
 
 
-def test_refused_extension_leaves_the_run_finished(start_host, resume_host):
-    launchers = start_hosts(start_host, SHORT_JOB)
-    wait_for_exits(launchers, 3, 0, 0)
-    directories = [launcher.directory for launcher in launchers]
-    expected = [run_json_command("status", path) for path in directories]
-    expected[0]["term_count"] += 2
-    options = [f"--set=training.horizon_s={limit_s}" for limit_s in (300, 400)]
-    wait_for_exits(list(map(resume_host, directories, options)), 2, 2)
-    assert [run_json_command("status", path) for path in directories] == expected
-    assert run_json_command("check", directories[0])["verdict"] == "passed"
-    wait_for_exits([resume_host(path, options[0]) for path in directories], 3, 0, 0)
-    assert "training.horizon_s = 300" in run_json_command("status", directories[0])["reason"]
+def test_waiting_host_restarts_under_the_limits_that_another_host_logs(start_host, resume_host):
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    directories, resumed = [launcher.directory for launcher in launchers], []
+    for path, horizon_s in zip(directories, (200, 300), strict=False):
+        resumed.append(resume_host(path, f"--set=training.horizon_s={horizon_s}"))
+        wait_for_stage(resumed[-1], "Waiting for 3 hosts")
+    wait_for_exits([*resumed, start_host(2, SHORT_JOB)], 3, 0, 0)
+    summary = run_json_command("status", directories[0])
+    assert "training.horizon_s = 300" in summary["reason"]
+    assert (summary["mission_time_s"] > 200, summary["unscheduled_fault_count"]) == (True, 0)
+    assert [item.limits.horizon_s for item in read_records(directories[0], Limits)] == [200, 300]
+    assert all("horizon_s = 300" in (path / "scenario.toml").read_text() for path in directories)
     assert run_json_command("check", directories[0])["verdict"] == "passed"
 
 
@@ -497,26 +454,6 @@ def test_resume_fetches_the_models_that_exceeded_the_handover(start_host, resume
     assert len(list(directory.glob("models/*"))) == summary["model_version"]
 
 
-def test_host_that_waited_for_the_log_takes_its_model_layout(
-    start_host, resume_host, tmp_path, monkeypatch
-):
-    """As a host that replaced one of release 0.3.0, each host has only history of format 4."""
-    pytest.importorskip("torch")
-    (tmp_path / "user_models.py").write_text(inspect.getsource(build_tracking_module))
-    (patch_path := tmp_path / "sitecustomize.py").write_text(LEGACY_LAYOUT_PATCH)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    settings = SHORT_JOB | {"training.model": "user_models:build_tracking_module"}
-    settings |= {"training.target_accuracy": 0.99, "training.algorithm": "fedavg"}
-    wait_for_exits(launchers := start_hosts(start_host, settings), 3, 0, 0)
-    patch_path.unlink()
-    option = "--set=training.horizon_s=300"
-    others = [resume_host(launcher.directory, option) for launcher in launchers[1:]]
-    for launcher in others:
-        wait_for_stage(launcher, WAITING_STAGE)
-    wait_for_exits([resume_host(launchers[0].directory, option), *others], 3, 0, 0)
-    assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"
-
-
 @pytest.mark.parametrize("has_later_job", [False, True])
 def test_old_copy_of_host_zero_cannot_restore_a_shorter_log(
     start_host, resume_host, etcd_access, tmp_path, has_later_job
@@ -558,23 +495,24 @@ def test_outdated_finished_backup_is_refused_after_later_jobs(
     shutil.rmtree(paths[0])
     backup.rename(paths[0])
     assert_backup_is_refused()
-    endpoints, credentials = etcd_access
-    (secret_path := tmp_path / "secret").write_text(SECRET)
-    arguments = ",".join(endpoints), "--delete", tmp_path.name, "--secret-file", secret_path
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        assert log.acquire_term(0, "1") is None
-        log.clear_archive()
-        log.append(log.acquire_term(0, "1"), 0, b"an entry of a stopped job")
-        run_command("free-etcd", *arguments)
-        assert_backup_is_refused()
-        run_command("free-etcd", *arguments)
-        assert not log.has_archived_lengths()
+    paths[0].rename(backup)
+    for path in paths[1:]:
+        shutil.rmtree(path)
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    shutil.rmtree(paths[0])
+    backup.rename(paths[0])
+    delete_run_name(etcd_access, tmp_path)  # This deletes only the stopped job's log.
+    assert_backup_is_refused()
 
 
 def test_finished_job_is_extended_after_a_longer_job_of_its_name(start_host, resume_host):
     wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
     finished = [each.directory.rename(f"{each.directory}-finished") for each in launchers]
-    wait_for_exits(start_hosts(start_host, SETTINGS), 0, 0, 0)
+    others = [start_host(index, SETTINGS) for index in (1, 2)]
+    wait_for_stage(others[0], WAITING_STAGE)  # Only host 0 reuses the name.
+    wait_for_exits([start_host(0, SETTINGS), *others], 0, 0, 0)
     for launcher, path in zip(launchers, finished, strict=True):
         shutil.rmtree(launcher.directory)
         path.rename(launcher.directory)
@@ -649,41 +587,29 @@ def finish_with_paused_majority(start_host, resume_host, tmp_path):
         send_signals(reversed(processes), signal.SIGCONT)
 
 
-@pytest.mark.parametrize("is_name_reused", [False, True])
-def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
-    start_host, resume_host, etcd_access, tmp_path, is_name_reused
-):
-    endpoints, credentials = etcd_access
-    with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
-        if is_name_reused:
-            with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-                log.clear_archive()
-    wait_for_exits(launchers[1:], 0, 0)
-    assert not count_log_entries(*etcd_access).get(tmp_path.name)
-
-
-def test_majority_that_returns_after_a_finish_acquires_no_term_of_a_later_job(
+def test_majority_that_returns_after_a_finish_touches_no_later_job_of_its_name(
     start_host, resume_host, etcd_access, tmp_path
 ):
     endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+    with contextlib.closing(EtcdLog(endpoints, "later", credentials, is_log_id=True)) as log:
         with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
-            log.clear_archive()
-            log.acquire_term(0, "0-later")
-        wait_for_exits(launchers[1:], 2, 2)
+            assert create_run(log, tmp_path.name, log.read_named_log_id(tmp_path.name), "launch")
+            (genesis,) = read_records(launchers[0].directory, Genesis)
+            log.append(log.acquire_term(0, "0-later"), 0, encode(replace(genesis, run_id="later")))
+        wait_for_exits(launchers[1:], 0, 0)
         assert log.get_leadership() == (1, "0-later")
+    assert count_log_entries(*etcd_access)[tmp_path.name] == 1
 
 
-def test_majority_that_returns_after_an_extension_does_not_use_the_old_limits(
-    start_host, resume_host, etcd_access, tmp_path
+def test_majority_that_returns_after_an_extension_uses_the_new_limits(
+    start_host, resume_host, tmp_path
 ):
     with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
-        options = "--set=training.horizon_s=20000", "--set=cluster.stall_timeout_s=2"
+        options = "--set=training.energy_budget_wh=1e6", "--set=cluster.stall_timeout_s=2"
         resume_host(launchers[0].directory, *options).wait(exit_status=3)
-        expected_count = count_log_entries(*etcd_access)[tmp_path.name]
-    wait_for_exits(launchers[1:], 2, 2)
-    assert "different stopping settings" in launchers[1].read_stderr()
-    assert count_log_entries(*etcd_access)[tmp_path.name] == expected_count
+    wait_for_exits(launchers[1:], 0, 0)
+    for launcher in launchers[1:]:
+        assert "energy_budget_wh = 1000000" in (launcher.directory / "scenario.toml").read_text()
 
 
 def test_restored_host_zero_that_is_killed_alone_is_not_checked_against_later_epochs(
@@ -709,20 +635,6 @@ def test_second_resume_of_a_restored_host_zero_alone_is_no_violation(
     assert (directory / "rounds.csv").read_text() == expected_rows
 
 
-def test_hosts_that_were_upgraded_before_the_first_entry_use_one_job_id(start_host, resume_host):
-    launcher = start_host(1, SHORT_JOB)
-    # A shell's background job ignores SIGINT until the launcher is about to start its satellites.
-    history = launcher.directory / "history"
-    wait_until(lambda: any(b"Recovered" in path.read_bytes() for path in history.glob("*.jsonl")))
-    launcher.process.send_signal(signal.SIGINT)
-    launcher.wait(exit_status=130)
-    path = launcher.directory / "run.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"job_id": "of an earlier release"}))
-    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
-    resumed = [resume_host(each.directory, "--set=training.horizon_s=200") for each in launchers]
-    wait_for_exits([resumed[1], resumed[0], resumed[2]], 0, 3, 0)
-
-
 def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
     start_host, resume_host
 ):
@@ -733,9 +645,10 @@ def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
     moved = directories[0].rename(f"{directories[0]}-moved")  # The log then stays in etcd.
     expected, *_ = wait_for_exits(list(map(resume_host, [moved, *directories[1:]])), 0, 0, 0)
     shutil.rmtree(moved)
+    others = [resume_host(path) for path in directories[1:]]  # They enroll the replacement.
     (refused := start_host(0, {"cluster.failure_timeout_s": 1})).wait(exit_status=2)
     assert "the resulting model, is missing" in refused.read_stderr()
-    resumed = [resume_host(path, *build_options(SETTINGS)) for path in directories]
+    resumed = [resume_host(directories[0], *build_options(SETTINGS)), *others]
     summary, *_ = wait_for_exits(resumed, 4, 0, 0)
     assert (get_outcome(summary), summary["violations"]) == (get_outcome(expected), [])
     assert summary["restored_tile_count"] > 0
@@ -749,70 +662,6 @@ def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, r
     assert orbital.check(launchers[0].directory).violations == []
 
 
-def test_restarted_coordinators_acquire_no_term_of_a_repetition_of_their_job(
-    start_host, resume_host, etcd_access, tmp_path
-):
-    (tmp_path / "sitecustomize.py").write_text(COORDINATOR_ID_PATCH)
-    start_patched_host = partial(start_host, environment={"PYTHONPATH": str(tmp_path)})
-    endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        with finish_with_paused_majority(start_patched_host, resume_host, tmp_path) as launchers:
-            (genesis,) = read_records(launchers[0].directory, Genesis)
-            log.clear_archive()
-            log.append(log.acquire_term(0, "0-later"), 0, encode(genesis))
-            for launcher in launchers[1:]:
-                psutil.Process(int(launcher.directory.with_suffix(".pid").read_text())).kill()
-        wait_until(lambda: log.get_leadership().term > 1 or launchers[1].process.poll() is not None)
-        assert (log.get_leadership(), log.read_metadata("limits")) == ((1, "0-later"), None)
-    wait_for_exits(launchers[1:], 2, 2)
-
-
-def test_waiting_hosts_leave_the_term_and_limits_of_a_job_that_took_their_name(
-    start_host, etcd_access, tmp_path, reference
-):
-    launchers = [start_host(index, FAILOVER) for index in (0, 1)]
-    wait_until(lambda: any(tmp_path.glob("host-0/history/host-1-*")))
-    (genesis,) = read_records(Path(reference["directory"]), Genesis)
-    endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        log.write_metadata("limits", b"other")
-        log.append(log.acquire_term(0, "0-other"), 0, encode(replace(genesis, job_id="other")))
-        wait_for_exits(launchers, 2, 2)
-        assert (log.get_leadership(), log.read_metadata("limits")) == ((1, "0-other"), b"other")
-
-
-def downgrade_archive_marker(log, format_version):
-    """Leave in etcd what archive_log of format_version wrote."""
-    log.delete_archived_lengths()
-    if format_version == 3:
-        log.clear_archive()
-        log.delete_archived_lengths()
-        log.archive_log()
-
-
-def test_stopped_backup_of_a_job_that_format_3_finished_is_refused(
-    start_host, resume_host, etcd_access, tmp_path
-):
-    directory = restore_host_zero(start_host, tmp_path)[0].directory
-    endpoints, credentials = etcd_access
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        log.archive_log()
-        downgrade_archive_marker(log, 3)
-        resume_host(directory, "--finish").wait(exit_status=1)
-        assert log.get_length() == 0
-
-
-def test_length_of_a_job_that_format_4_finished_outlives_a_later_job(etcd_access, tmp_path):
-    (endpoints, credentials), copy = etcd_access, MemoryLog()
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        copy.acquire_term(0, "0-first")
-        log.append(log.acquire_term(0, "0-first"), 0, b"entry")
-        log.archive_log()
-        downgrade_archive_marker(log, 4)
-        log.clear_archive()
-        assert log.read_archived_length(copy) == 1
-
-
 @pytest.mark.parametrize("command", ["launch", "resume"])
 def test_repeated_command_deletes_the_log_of_a_host_that_was_killed_after_its_summary(
     start_host, resume_host, etcd_access, tmp_path, command
@@ -824,7 +673,7 @@ def test_repeated_command_deletes_the_log_of_a_host_that_was_killed_after_its_su
     resume_host(shutil.copytree(directory, tmp_path / "copy")).wait(exit_status=3)
     assert count_log_entries(*etcd_access)[tmp_path.name] > 0
     (start_host(0, SHORT_JOB) if command == "launch" else resume_host(directory)).wait(3)
-    assert tmp_path.name not in list_log_names(*etcd_access)
+    assert tmp_path.name not in count_log_entries(*etcd_access)
 
 
 def test_launch_in_empty_directories_leaves_the_log_of_a_stopped_job(
@@ -866,10 +715,48 @@ def test_repeated_finish_hands_over_again(start_host, resume_host, etcd_access, 
     stop_launchers(launchers, signal.SIGINT)
     directories, (endpoints, credentials) = [each.directory for each in launchers], etcd_access
     wait_for_exits([resume_host(path, "--finish") for path in directories[1:]], 0, 0)
-    for name in list_log_names(*etcd_access):
+    for name in count_log_entries(*etcd_access):
         if name.startswith(f"{tmp_path.name}/"):  # as if etcd had been at its quota
             with contextlib.closing(EtcdLog(endpoints, name, credentials)) as log:
                 log.delete_log()
     wait_for_exits([resume_host(path, "--finish") for path in directories[1:]], 0, 0)
     resume_host(directories[0], "--finish").wait(exit_status=3)
     assert orbital.check(directories[0]).verdict == "passed"
+
+
+def test_launch_in_empty_directories_leaves_the_result_of_a_finished_job(
+    start_host, etcd_access, tmp_path
+):
+    settings = FAILOVER | {"training.horizon_s": 400, "training.target_accuracy": 0.999}
+    finish_without_host(start_host, 0, settings, (0, 0))
+    expected = count_log_entries(*etcd_access)
+    paths = [tmp_path / f"host-{index}" for index in range(HOST_COUNT)]
+    originals = [path.rename(f"{path}-original") for path in paths]
+    start_host(0, settings | {"cluster.stall_timeout_s": 2}).wait(exit_status=2)
+    wait_for_exits(launchers := start_hosts(start_host, settings), 2, 2, 2)
+    assert all("free-etcd --delete" in launcher.read_stderr() for launcher in launchers)
+    assert not any(tmp_path.glob("host-?/summary.json"))
+    assert count_log_entries(*etcd_access) == expected
+    shutil.rmtree(paths[0])
+    originals[0].rename(paths[0])
+    start_host(0, settings).wait(exit_status=3)
+    assert (paths[0] / "model.safetensors").exists()
+
+
+def test_extension_after_the_target_exits_0_on_every_host(start_host, resume_host):
+    wait_for_exits(launchers := start_hosts(start_host, SETTINGS), 0, 0, 0)
+    options = "--set=training.horizon_s=20000", "--set=cluster.stall_timeout_s=2"
+    wait_for_exits([resume_host(each.directory, *options) for each in launchers], 0, 0, 0)
+
+
+def test_replaced_host_zero_that_never_ran_can_finish(start_host, resume_host):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGKILL)
+    shutil.rmtree(directory := launchers[0].directory)
+    wait_for_stage(replacement := start_host(0, SETTINGS), "Waiting for a host that has")
+    replacement.close()
+    wait_for_exits([resume_host(each.directory, "--finish") for each in launchers[1:]], 0, 0)
+    resume_host(directory, "--finish").wait(exit_status=3)
+    assert run_json_command("status", directory)["model_version"] >= 3
+    assert orbital.check(directory).violations == []

@@ -24,8 +24,9 @@ from cluster_support import (
     stop_launchers,
     write_faults,
 )
+from etcd_support import count_log_entries
 
-from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries
+from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 EXTENSION = "--set=training.horizon_s=250"
 SHORT_WAIT = "--set=cluster.stall_timeout_s=3"
@@ -77,15 +78,13 @@ def test_finish_after_an_interrupted_reopening_keeps_the_inventories(start_host,
     interrupt_waiting_host(resume_host(directory, EXTENSION))
     resume_host(directory, "--finish").wait(exit_status=3)
     assert run_json_command("check", directory)["verdict"] == "passed"
-    assert not (directory / "finished-inventories").exists()
 
 
-def test_plain_resume_continues_after_an_interrupted_extension(start_host, resume_host):
+def test_plain_resume_continues_an_interrupted_extension(start_host, resume_host):
     paths = run_short_job(start_host)
-    expected = read_summary(paths[0])["model_sha256"]
     interrupt_waiting_host(resume_host(paths[0], EXTENSION))
     wait_for_exits(list(map(resume_host, paths)), 3, 0, 0)
-    assert read_summary(paths[0])["model_sha256"] == expected
+    assert 150 < read_summary(paths[0])["mission_time_s"] <= 250
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
@@ -102,8 +101,8 @@ def test_stopped_host_does_not_use_the_log_of_a_repetition(
     restore_backup(paths[0])
     process = run_command("status", paths[0], "--json")
     assert json.loads(process.stdout)["model_version"] < GATE_EPOCH
-    (refused := resume_host(paths[0], SHORT_WAIT)).wait(exit_status=2)
-    assert "has joined an earlier log" in refused.read_stderr()
+    (refused := resume_host(paths[0], SHORT_WAIT)).wait(exit_status=1)
+    assert "the commit log is empty" in refused.read_stderr()
 
 
 def finish_with_missing_tiles(start_host, resume_host):
@@ -117,11 +116,15 @@ def finish_with_missing_tiles(start_host, resume_host):
     return paths[0], settings
 
 
-def test_outdated_backup_is_refused_while_the_log_is_in_etcd(start_host, resume_host):
-    restore_backup(directory := finish_with_missing_tiles(start_host, resume_host)[0])
-    refused = resume_host(directory, "--set=training.horizon_s=350", SHORT_WAIT)
-    refused.wait(exit_status=1)
-    assert "in another directory of host 0" in refused.read_stderr()
+def test_outdated_backup_catches_up_while_the_log_is_in_etcd(start_host, resume_host):
+    directory = finish_with_missing_tiles(start_host, resume_host)[0]
+    expected = read_summary(directory)
+    restore_backup(directory)
+    paths = [directory.with_name(f"host-{index}") for index in range(3)]
+    wait_for_exits(list(map(resume_host, paths)), 3, 0, 0)
+    for key in "model_sha256", "mission_time_s", "missing_tile_counts":
+        assert read_summary(directory)[key] == expected[key]
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
 
 
 def test_empty_hosts_do_not_reopen_a_finished_job(start_host, resume_host, etcd_access, tmp_path):
@@ -135,7 +138,8 @@ def test_empty_hosts_do_not_reopen_a_finished_job(start_host, resume_host, etcd_
 
 def test_interrupted_empty_host_copies_no_log(start_host):
     shutil.rmtree(directory := run_until_epoch(start_host, SETTINGS, 2)[0])
-    interrupt_waiting_host(start_host(0, SETTINGS))
+    wait_for_stage(launcher := start_host(0, SETTINGS), "Waiting for a host that has")
+    launcher.close()
     assert not (directory / "commit-log.sqlite").exists()
 
 

@@ -13,7 +13,7 @@ from etcd_support import SECRET, require_etcd, wait_until
 from stored_projects import read_files, read_payloads, unpack_project
 
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.runs.copied_run import read_machine_hash
+from orbital_rebalancer.runs.location import read_machine_hash
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
 

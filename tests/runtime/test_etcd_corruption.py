@@ -8,14 +8,21 @@ from contextlib import closing
 import grpc
 import pytest
 from cli_runner import run_command
-from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wait_until
+from etcd_support import (
+    SECRET,
+    count_log_entries,
+    get_member_id,
+    read_payloads,
+    require_etcd,
+    wait_until,
+)
 
 from orbital_rebalancer.etcd.content import compute_digests, is_database_crash
 from orbital_rebalancer.etcd.restart import MemberStatus, is_own_copy_corrupt
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.commit_log import FencedError, LogCorruptError
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
-from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, free_space
+from orbital_rebalancer.storage.etcd_log import EtcdLog, free_space
 
 PAYLOADS = [b"payload-%03d" % index for index in range(120)]
 LEADER_ID = "the-first-leader"

@@ -43,5 +43,9 @@ class DivergenceError(InfeasibleError):
     """Training produced values that cannot be aggregated."""
 
 
+class LimitsChangedError(RuntimeError):
+    """The log has other stopping limits than this host's processes, which must start again."""
+
+
 class ViolationError(RuntimeError):
     """A promise is known to be violated (exit status 1). The message names it."""

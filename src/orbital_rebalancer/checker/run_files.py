@@ -7,7 +7,7 @@ import re
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -28,6 +28,7 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.chain import matches_checksum
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
+from orbital_rebalancer.records.facts import StoppingLimits
 from orbital_rebalancer.records.history import (
     Appended,
     Elected,
@@ -35,6 +36,8 @@ from orbital_rebalancer.records.history import (
     HostStopped,
     read_events,
 )
+from orbital_rebalancer.records.log import replace_limits
+from orbital_rebalancer.records.log_head import LogHead, build_log_head
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.records.upgrade import require_known_version
@@ -75,7 +78,7 @@ def has_started_log(directory: RunDirectory, scenario: Scenario) -> bool:
     """
     if scenario.cluster.etcd_endpoints and not directory.commit_log.exists():
         raise InputError(
-            f"{directory.commit_log} is absent: a run on etcd copies its log there when it ends. "
+            f"{directory.commit_log} is absent: it mirrors the log in etcd once the job has begun. "
             "Resume the run first."
         )
     if directory.summary.exists():
@@ -95,8 +98,11 @@ def has_started_log(directory: RunDirectory, scenario: Scenario) -> bool:
 
 
 def read_scenario(directory: RunDirectory) -> Scenario:
-    """Read the resolved scenario. The files that it names need not exist."""
-    return read_stored_scenario(directory.scenario)
+    """Read the resolved scenario, with the log's limits. The files that it names need not exist."""
+    scenario, limits = read_stored_scenario(directory.scenario), tuple[StoppingLimits, ...]()
+    with suppress(InputError):  # Whoever replays the log reports its damage.
+        limits = read_log_head(directory).limits
+    return replace_limits(scenario, limits[-1]) if limits else scenario
 
 
 def read_world(directory: RunDirectory) -> WorldRecord:
@@ -182,25 +188,54 @@ def open_log(
     """
     path = directory.commit_log.absolute()
 
-    def read_entries(query: str) -> Iterator[Entry]:
-        for index, term, payload, checksum in connection.execute(query):
-            if not matches_checksum(index, term, payload, checksum):
-                if on_damage is None:
-                    raise InputError(f"{path}: entry {index} does not match its checksum.")
-                on_damage(index)
-            yield index, term, payload
-
     with translate_errors(path), _connect_read_only(path) as connection:
-        tables = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
-        if "terms" not in tables:  # the run stopped while it created the log
-            yield iter(()), []
-            return
-        terms = connection.execute("SELECT term, leader_id, first_index FROM terms").fetchall()
-        source = "NULL FROM entries"
-        if "checksums" in tables:
-            source = "checksum FROM entries LEFT JOIN checksums USING (entry_index)"
-        query = f"SELECT entry_index, term, payload, {source} ORDER BY entry_index"
-        yield read_entries(f"{query} DESC" if is_reversed else query), terms
+        terms, query = _inspect_log_tables(connection)
+        order = "ORDER BY entry_index DESC" if is_reversed else "ORDER BY entry_index"
+        rows = connection.execute(f"{query} {order}") if query else ()
+        yield _verify_rows(path, rows, on_damage), terms
+
+
+def _inspect_log_tables(connection: sqlite3.Connection) -> tuple[list[Term], str]:
+    """Return the terms, and the query for the entries. Both are empty while a log is created."""
+    tables = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
+    if "terms" not in tables:
+        return [], ""
+    terms = connection.execute("SELECT term, leader_id, first_index FROM terms").fetchall()
+    source = "NULL FROM entries"
+    if "checksums" in tables:
+        source = "checksum FROM entries LEFT JOIN checksums USING (entry_index)"
+    return terms, f"SELECT entry_index, term, payload, {source}"
+
+
+def _verify_rows(
+    path: Path, rows: Iterable[Any], on_damage: Callable[[int], None] | None
+) -> Iterator[Entry]:
+    for index, term, payload, checksum in rows:
+        if not matches_checksum(index, term, payload, checksum):
+            if on_damage is None:
+                raise InputError(f"{path}: entry {index} does not match its checksum.")
+            on_damage(index)
+        yield index, term, payload
+
+
+def read_log_head(
+    directory: RunDirectory, on_damage: Callable[[int], None] | None = None
+) -> LogHead:
+    """Return the head of the SQLite log, which may be absent. on_damage is as in open_log."""
+    path = directory.commit_log.absolute()
+
+    def read_payload(index: int) -> bytes:
+        rows = connection.execute(f"{query} WHERE entry_index = ?", (index,)).fetchall()
+        return next(_verify_rows(path, rows or [(index, None, b"", None)], on_damage))[2]
+
+    if not path.exists():
+        return LogHead()
+    with translate_errors(path), _connect_read_only(path) as connection:
+        terms, query = _inspect_log_tables(connection)
+        if not query:
+            return LogHead()
+        (length,) = connection.execute("SELECT max(entry_index) + 1 FROM entries").fetchone()
+        return build_log_head(length or 0, (term[2] for term in terms), read_payload)
 
 
 def find_last_event(path: Path, event_type: type[_Event]) -> _Event | None:

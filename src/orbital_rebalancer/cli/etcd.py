@@ -1,10 +1,9 @@
 """The `etcd` command."""
 
-import re
 import signal
 import tempfile
 import time
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -74,44 +73,26 @@ def free_etcd_space(
     ],
     delete: Annotated[
         list[str] | None,
-        typer.Option(metavar="RUN_NAME", help="Delete this run's log. It cannot be resumed then."),
+        typer.Option(metavar="RUN_NAME", help="Delete the log with this run name or log id."),
     ] = None,
     secret_file: SecretFileOption = None,
 ) -> None:
     """List the commit logs in etcd, reclaim unused space, and end a quota alarm."""
-    from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, free_space
+    from orbital_rebalancer.storage.etcd_log import free_space
+    from orbital_rebalancer.storage.run_registry import ListedLog, delete_runs, list_logs
     from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
     urls, secret = [url.strip() for url in endpoints.split(",")], read_secret(secret_file)
     with tempfile.TemporaryDirectory() as key_directory:
         credentials = None if secret is None else derive_credentials(secret, Path(key_directory))
         try:
-            entry_counts = count_log_entries(urls, credentials)
-            for run_name in delete or ():
-                with closing(EtcdLog(urls, run_name, credentials)) as log:
-                    if log.is_archived() or log.has_archived_lengths():
-                        entry_counts.setdefault(run_name, 0)
-            if unknown := sorted(set(delete or ()) - entry_counts.keys()):
-                raise InputError(
-                    f"--delete: etcd has no log {unknown}, only {sorted(entry_counts)}"
-                )
-            for run_name in list(entry_counts):
-                # The files that a job leaves for an absent host 0 are of no use without its log.
-                owner = re.sub(r"/(tensors(-\d+)?|history-\d+)$", "", run_name)
-                if {run_name, owner}.isdisjoint(delete or ()):
-                    continue
-                with closing(EtcdLog(urls, run_name, credentials)) as log:
-                    log.delete_log()
-                    if log.is_archived():
-                        log.clear_archive()
-                    if not entry_counts[run_name]:  # Deleting a later log admits no older backup.
-                        log.delete_archived_lengths()
-                del entry_counts[run_name]
+            delete_runs(urls, credentials, delete or ())
+            rows = list_logs(urls, credentials)
             free_space(urls, credentials)
         except LogUnavailableError as error:
             raise InfeasibleError(str(error)) from error
-    print_table(("run_name", "entry_count"), entry_counts.items())
-    if entry_counts:
+    print_table(ListedLog._fields, rows)
+    if rows:
         print_message(
             "For more room, --delete a log that you will not resume, or restart `etcd` with a "
             "larger --quota-gib and repeat this command."

@@ -10,7 +10,7 @@ import grpc
 from orbital_rebalancer.etcd.config import ClusterConfig
 from orbital_rebalancer.storage.commit_log import LogCorruptError
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
-from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
+from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_ids
 
 _REVISION_TIMEOUT_S = 3.0
 _HASH_TIMEOUT_S = 300.0
@@ -106,8 +106,10 @@ def find_damage(config: ClusterConfig, index: int) -> str | None:
     """
     endpoints, name = [config.endpoints[index]], "?"
     try:
-        for name in list_log_names(endpoints, config.credentials, _REVISION_TIMEOUT_S):
-            log = EtcdLog(endpoints, name, config.credentials, timeout_s=_REVISION_TIMEOUT_S)
+        for name in list_log_ids(endpoints, config.credentials, _REVISION_TIMEOUT_S):
+            log = EtcdLog(
+                endpoints, name, config.credentials, timeout_s=_REVISION_TIMEOUT_S, is_log_id=True
+            )
             with closing(log):
                 for _ in log.read_entries():
                     pass

@@ -23,7 +23,7 @@ from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.log import Genesis
+from orbital_rebalancer.records.log import Genesis, get_stopping_limits
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
@@ -48,6 +48,7 @@ class Job:
     trainer: Trainer
     planner: EpochPlanner
     faults: list[Fault]
+    run_id: str = ""
     list_intact_tiles: Callable[[int, Path], Ranges] | None = None
     """Verifies a satellite's store in a directory. It is set if the ground has no archive."""
     stale_releases: Ranges = field(default_factory=list)
@@ -153,6 +154,8 @@ class Job:
             files=TensorFiles(),
             levels_wh=self.world.energy.initial_wh,
             has_archive=self.scenario.ground.archive,
+            run_id=self.run_id,
+            limits=get_stopping_limits(self.scenario.training),
         )
         validation = self.dataset.validation
         return LeaderConfig(

@@ -64,7 +64,6 @@ from orbital_rebalancer.records.log import (
     Commit,
     Finish,
     Plan,
-    get_stopping_limits,
 )
 
 
@@ -114,8 +113,7 @@ class Leader:
             )
         elif self._log.finish is None:
             yield from self.server.recover_state()
-            finish = self._log.suspended_finish
-            if finish and finish.limits == get_stopping_limits(self._config.scenario.training):
+            if finish := self._log.suspended_finish:
                 yield from self._append_finish((finish.status, finish.reason))
         service = TimeService(self._config, self._term, self._log)
         while self._log.finish is None:
@@ -160,10 +158,7 @@ class Leader:
     def _append_finish(self, stop: Stop) -> Effects[None]:
         status, reason = stop
         yield from self.server.complete_storage()
-        limits = get_stopping_limits(self._config.scenario.training)
-        finish = Finish(
-            previous_hash=self._log.head_hash, status=status, reason=reason, limits=limits
-        )
+        finish = Finish(previous_hash=self._log.head_hash, status=status, reason=reason)
         yield from self._log.append_record(finish)
 
     def _prepare_epoch(self) -> SpeculativePlan:

@@ -33,7 +33,7 @@ from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.records.upgrade import build_version_1_recipe, upgrade_log_fields
 from orbital_rebalancer.records.work import TrainerWork
-from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 
 
 class Admission(IntEnum):
@@ -64,6 +64,10 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     levels_wh: FloatArray
     has_archive: bool = True
     """Whether the ground can restore lost tiles (ground.archive)."""
+    run_id: str = ""
+    """Random, and so unique to this run. Empty before format version 8."""
+    limits: StoppingLimits | None = None
+    """They hold until a Limits entry. None before format version 8."""
 
 
 class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -288,6 +292,11 @@ def get_stopping_limits(training: TrainingSettings) -> StoppingLimits:
     return StoppingLimits(training.horizon_s, training.stop_on_plateau, training.energy_budget_wh)
 
 
+def replace_limits(scenario: Scenario, limits: StoppingLimits) -> Scenario:
+    training = msgspec.structs.replace(scenario.training, **msgspec.structs.asdict(limits))
+    return msgspec.structs.replace(scenario, training=training)
+
+
 class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     """The end of the job."""
 
@@ -296,7 +305,7 @@ class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     status: FinishStatus
     reason: str
     limits: StoppingLimits | None = None
-    """The leader's. None before format 4, and if no leader wrote the entry."""
+    """Only format version 7 set it, if a leader wrote the entry."""
 
 
 class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"):

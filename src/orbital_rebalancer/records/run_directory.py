@@ -65,7 +65,7 @@ class RunDirectory:
 
     @property
     def commit_log(self) -> Path:
-        """The SQLite log. A run on etcd copies its log here when it ends."""
+        """The SQLite log, or on host 0 the mirror of the log in etcd."""
         return self.root / "commit-log.sqlite"
 
     @property
@@ -97,14 +97,9 @@ class RunDirectory:
         return self.root / "replicated-debits.jsonl"
 
     @property
-    def log_id(self) -> Path:
-        """On one of several hosts, the first leader of the log that its coordinator last joined."""
-        return self.root / "log-id"
-
-    @property
-    def finished_inventories(self) -> Path:
-        """On host 0 of a reopened job, the other hosts' inventories of its last summary."""
-        return self.root / "finished-inventories"
+    def position(self) -> Path:
+        """On etcd, the last entry that this directory has seen (runtime/position_file.py)."""
+        return self.root / "position"
 
     @property
     def models(self) -> Path:

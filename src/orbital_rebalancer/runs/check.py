@@ -12,11 +12,15 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import (
     exclude_launchers,
+    find_last_event,
     list_history_files,
+    open_log,
+    read_log_head,
 )
+from orbital_rebalancer.records.history import HostStopped
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.covered_log import has_host_zero_stopped
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
+from orbital_rebalancer.runs.fault_history import find_last_appends, find_last_terms
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.outputs import RESULT_FILE
 from orbital_rebalancer.runs.status import require_run_directory
@@ -43,9 +47,9 @@ def check_directory(directory: RunDirectory, observed_path: Path | None = None) 
 
 @contextmanager
 def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
-    """Yield directory, with a temporary copy of the log in etcd if it has no copy of its own."""
+    """Yield directory, with a temporary copy of the log in etcd if its mirror lags its history."""
     is_on_etcd = bool(read_stored_scenario(directory.scenario).cluster.etcd_endpoints)
-    if directory.commit_log.exists() or directory.summary.exists() or not is_on_etcd:
+    if directory.summary.exists() or not is_on_etcd or _is_mirror_complete(directory):
         yield directory
         return
     options = read_identity(directory).options
@@ -55,9 +59,28 @@ def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
         raise InputError(
             f"{directory.commit_log} is absent, and this host has no history. Resume the run first."
         )
-    is_truncated = len(options.hosts) > 1 and has_host_zero_stopped(directory)
-    with open_current_log(directory, is_truncated=is_truncated) as current_directory:
+
+    def raise_error(error: InputError) -> None:
+        raise error
+
+    with open_current_log(directory, raise_error) as current_directory:
         path = current_directory.commit_log
         if not (path.exists() and path.stat().st_size):
             raise InputError(f"{directory.commit_log} is absent, and etcd has no log of this run.")
         yield current_directory
+
+
+def _is_mirror_complete(directory: RunDirectory) -> bool:
+    """Under a leader on another host, the mirror can lag behind the history until HostStopped."""
+    if not directory.commit_log.exists():
+        return False
+    terms, host_indices = find_last_terms(directory), list_history_files(directory)
+    with open_log(directory, lambda index: None) as (_, mirrored_terms):
+        if max(terms.values(), default=0) > len(mirrored_terms):
+            return False
+    if not mirrored_terms or mirrored_terms[-1][1].startswith("0-"):
+        return True  # Coordinator 0 runs on host 0, and mirrors each entry before anything acts.
+    paths = [path for path in terms if host_indices[path] == 0]
+    appended_counts = (event.entry_index + 1 for event in find_last_appends(directory).values())
+    is_current = max(appended_counts, default=0) <= read_log_head(directory).length
+    return is_current and bool(paths and find_last_event(paths[-1], HostStopped))

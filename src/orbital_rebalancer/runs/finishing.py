@@ -35,12 +35,11 @@ from orbital_rebalancer.runtime.topology import Deployment
 
 
 def hand_over_after_restart(job: Job, log: StoppedLog) -> None:
-    """Leave the history and inventory for host 0, if this host was stopped before it could."""
-    directory = log.directory
-    if not directory.summary.exists() and directory.history.exists() and not log.is_empty():
-        truncate_at_holes(directory.history)
+    """Leave the history and inventory for host 0, since no launcher of this host has done so."""
+    if log.directory.history.exists():
+        truncate_at_holes(log.directory.history)
         _write_host_inventory(job, log)
-        hand_over_history(job.scenario, log.deployment, directory)
+        hand_over_history(job.scenario, log.deployment, log.directory)
 
 
 def _find_job_end(newest_payloads: Iterable[bytes]) -> tuple[Plan | None, float]:
@@ -84,14 +83,9 @@ def _log_inventories(job: Job, log: StoppedLog) -> None:
         log.append_inventories(inventories)
 
 
-def write_summary(
-    job: Job, log: StoppedLog, provisioning_wall_s: float, wall_time_s: float | None = None
-) -> dict[str, Any]:
+def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
     directory = log.directory
-    if log.deployment.hosts:  # another job may have taken the log's name meanwhile
-        log.verify_log(job.job_id)
     log.copy_from_etcd()
-    log.delete_handovers()
     _write_host_inventory(job, log)
     _log_inventories(job, log)
     summary = write_results(job, directory)
@@ -100,20 +94,13 @@ def write_summary(
         for path in filter(Path.exists, (*parent.iterdir(), parent)):
             sync_path(path)
     summary["provisioning_wall_s"] = provisioning_wall_s
-    summary["wall_time_s"] = wall_time_s or _measure_process_age_s()
+    summary["wall_time_s"] = _measure_process_age_s()
     publish_summary(directory, summary)
-    if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
-        log.delete_from_etcd()
     return summary
 
 
-def publish_host_summary(
-    directory: RunDirectory, host_index: int, open_log_id: str = ""
-) -> dict[str, Any]:
-    """open_log_id is the first leader of a log that may still be open, as after --finish."""
+def publish_host_summary(directory: RunDirectory, host_index: int) -> dict[str, Any]:
     summary = {"host_index": host_index, "reason": "host 0 has the results"}
-    if open_log_id:
-        summary["open_log_id"] = open_log_id
     publish_summary(directory, summary)
     return summary
 

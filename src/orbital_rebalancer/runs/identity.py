@@ -1,8 +1,10 @@
 """run.json, which ties a run directory to its job."""
 
 import msgspec
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.compat.reading.run_ids import derive_run_id
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.runs.fingerprint import JobDescription
@@ -38,6 +40,12 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """Whether directory or machine_hash has changed while the log in etcd kept its name."""
     joined_format_version: int | None = None
     """Of the Genesis, if this host was empty when it joined a job that had begun."""
+    run_id: str = ""
+    """As in the Genesis. Empty until the directory has found its run."""
+    log_id: str = ""
+    """The key of the log in etcd. It is the run_id, unless a copy of the directory has forked."""
+    enrollment_id: str | None = None
+    """The request of an empty host, until a host that has the run grants it."""
 
 
 def is_resumable_key(key: str) -> bool:
@@ -52,9 +60,10 @@ def read_identity(directory: RunDirectory) -> RunIdentity:
     fields = read_json(path)
     require_known_version(fields.get("format_version", 0), path)
     try:
-        return msgspec.convert(fields, RunIdentity)
+        identity = msgspec.convert(fields, RunIdentity)
     except msgspec.ValidationError as error:
         raise InputError(f"{path}: {error}") from error
+    return identity if identity.run_id else replace(identity, run_id=derive_run_id(directory))
 
 
 def write_identity(directory: RunDirectory, identity: RunIdentity) -> None:

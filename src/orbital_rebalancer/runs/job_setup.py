@@ -18,12 +18,10 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.copied_run import read_machine_hash
 from orbital_rebalancer.runs.fingerprint import (
     JobDescription,
     describe_settings,
     hash_product_code,
-    hash_value,
 )
 from orbital_rebalancer.runs.identity import (
     STOPPING_KEYS,
@@ -31,6 +29,7 @@ from orbital_rebalancer.runs.identity import (
     RunIdentity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.location import read_machine_hash
 from orbital_rebalancer.runs.snapshot_writer import SnapshotDraft, draft_snapshot
 from orbital_rebalancer.runs.stored_inputs import StoredInputs
 from orbital_rebalancer.runs.stored_job_checks import require_continuable_job
@@ -86,10 +85,8 @@ def draft_job(inputs: Inputs, run_directory: Path) -> tuple[Job, SnapshotDraft]:
     return dataclasses.replace(job, job_id=draft.manifest.job_id), draft
 
 
-def build_fingerprint(scenario: Scenario, job_id: str) -> Fingerprint:
-    settings = describe_settings(scenario)
-    stopping_values = [settings[key] for key in STOPPING_KEYS]
-    return Fingerprint(hash_product_code(), hash_value([job_id, stopping_values]))
+def build_fingerprint(job_id: str) -> Fingerprint:
+    return Fingerprint(hash_product_code(), job_id)
 
 
 def prepare_job(
@@ -108,12 +105,13 @@ def prepare_job(
     if len(options.hosts) > 1:
         versions = read_library_versions(list_loaded_packages().union(manifest.code.library_names))
         job = dataclasses.replace(job, library_versions=versions)
-    fingerprint = build_fingerprint(job.scenario, job.job_id)
+    fingerprint = build_fingerprint(job.job_id)
+    settings = describe_settings(job.scenario)
     identity = RunIdentity(
         FORMAT_VERSION,
         job.job_id,
         options,
-        JobDescription(describe_settings(job.scenario)),
+        JobDescription({key: value for key, value in settings.items() if key not in STOPPING_KEYS}),
         fingerprint.code,
         encode_path(os.path.abspath(run_directory)),
         read_machine_hash(),
@@ -121,6 +119,16 @@ def prepare_job(
     if has_started:
         require_continuable_job(directory, options, job)
     return PreparedJob(inputs, job, identity, fingerprint, draft)
+
+
+def apply_limits(prepared: PreparedJob, scenario: Scenario, directory: RunDirectory) -> PreparedJob:
+    """Return prepared for a scenario that differs only in its stopping limits."""
+    inputs, previous = prepared.inputs.with_limits(scenario), prepared.job
+    profile = read_profile(directory) if directory.profile.exists() else prepared.inputs.profile
+    vars(inputs).update(profile=profile)  # No pilot is repeated.
+    job = build_job(inputs, previous.job_id, load_profile(inputs, directory))
+    job = dataclasses.replace(job, library_versions=previous.library_versions)
+    return dataclasses.replace(prepared, inputs=inputs, job=job)
 
 
 @contextmanager

@@ -32,25 +32,26 @@ from orbital_rebalancer.jobs.originals import (
 from orbital_rebalancer.jobs.store import FileStore
 from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
 from orbital_rebalancer.runs.identity import HostOptions, read_identity
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.job_setup import build_fingerprint, draft_job
 from orbital_rebalancer.runs.older_inputs import convert_inputs
-from orbital_rebalancer.runs.outputs import IDENTITY_FILE, require_empty_directory
-from orbital_rebalancer.runs.run import lock_directory, open_deployment
+from orbital_rebalancer.runs.outputs import require_empty_directory
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S
 from orbital_rebalancer.runs.stored_inputs import (
     load_stored_inputs,
     refuse_changes,
     require_same_settings,
 )
-from orbital_rebalancer.runtime.cluster import call_in_child, query_cluster_id
+from orbital_rebalancer.runtime.cluster import call_in_child, query_fingerprint
 from orbital_rebalancer.runtime.topology import list_peer_routes
 from orbital_rebalancer.scenario.paths import map_paths
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
 from orbital_rebalancer.storage.commit_log import LogCorruptError
+from orbital_rebalancer.transport.connection import PeerRoute
 
 FETCH_INTERVAL_S = 1.0
 MAX_LISTED_CHANGE_COUNT = 20
@@ -68,7 +69,7 @@ def open_inputs(
     scenario: Scenario, directory: RunDirectory, options: HostOptions, secret: str | None
 ) -> Iterator[Inputs]:
     """Yield the inputs of a host. The block holds the import hook, so it must span the launch."""
-    if directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists():
+    if has_run(directory):
         manifest = _restore_snapshot(scenario, directory, options, secret)
         require_same_settings(scenario, directory, manifest)
         _require_same_content(scenario, directory, manifest)
@@ -190,11 +191,14 @@ def _fetch_from_peers(
         return False
     deadline_s = time.monotonic() + timeout_s
     validate_manifest = partial(require_same_settings, scenario, directory)
-    with open_deployment(scenario, options, secret) as deployment:
-        fingerprint = build_fingerprint(scenario, job_id)
-        fingerprint = fingerprint._replace(etcd_cluster_id=query_cluster_id(scenario, deployment))
-        routes = list_peer_routes(scenario, deployment, fingerprint)
-        while not fetch_snapshot(directory, job_id, routes, validate_manifest):
+    log_id = read_identity(directory).log_id if has_run(directory) else ""
+    with open_deployment(scenario, options, secret, log_id) as deployment:
+
+        def list_routes() -> list[PeerRoute]:
+            fingerprint = query_fingerprint(scenario, deployment, build_fingerprint(job_id))
+            return list_peer_routes(scenario, deployment, fingerprint)
+
+        while not fetch_snapshot(directory, job_id, list_routes(), validate_manifest):
             if time.monotonic() >= deadline_s:
                 return False
             time.sleep(FETCH_INTERVAL_S)

@@ -58,29 +58,15 @@ def _require_job_id(genesis: Genesis, job_id: str) -> None:
         )
 
 
-def require_joined_log(directory: RunDirectory, run_name: str, first_leader_id: str) -> None:
-    """Raise InputError if an unfinished host has joined another log than first_leader_id's.
-
-    Repetitions of a scenario have the same job id, even with other stopping settings.
-    """
-    if directory.summary.exists() or not (first_leader_id and directory.progress.exists()):
-        return
-    joined_id = directory.log_id.read_text() if directory.log_id.exists() else ""
-    if directory.commit_log.exists():
-        with open_log(directory) as (_, terms):
-            joined_id = next((term[1] for term in terms), joined_id)
-    if joined_id not in ("", first_leader_id):
-        raise InputError(
-            f"the log {run_name!r} in etcd belongs to another job: {directory.root} has joined an "
-            "earlier log of that name."
-        )
-
-
 def build_violation(cause: str) -> ViolationError:
     return ViolationError(
         f"the commit log lost data, which violates model durability (P2): {cause}. Nothing was "
         "changed. Restore an intact and current copy of the log, or start a new run."
     )
+
+
+def raise_entry_violation(index: int) -> None:
+    raise build_violation(f"entry {index} does not match its checksum")
 
 
 def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> LogPosition:
@@ -95,12 +81,8 @@ def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> Lo
 
 def read_stored_payloads(directory: RunDirectory) -> Iterator[bytes]:
     """Yield the payloads of the SQLite log, if there is one, without changing its files."""
-
-    def raise_violation(index: int) -> None:
-        raise build_violation(f"entry {index} does not match its checksum")
-
     if directory.commit_log.exists():
-        with open_log(directory, raise_violation) as (entries, _):
+        with open_log(directory, raise_entry_violation) as (entries, _):
             yield from (payload for _, _, payload in entries)
 
 

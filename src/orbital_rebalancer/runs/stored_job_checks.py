@@ -19,8 +19,6 @@ def require_continuable_job(directory: RunDirectory, options: HostOptions, job: 
     """Raise InputError unless the started directory can continue as job."""
     accepted, current = read_accepted_settings(directory), describe_settings(job.scenario)
     fixed = {key: value for key, value in current.items() if not is_resumable_key(key)}
-    if current[key := "training.horizon_s"] < accepted[key]:
-        fixed[key] = current[key]
     changes = list(list_changed_settings(accepted, fixed))
     if (stored_options := read_identity(directory).options) != options:
         changes.append(f"the host options were {stored_options}")
@@ -54,7 +52,7 @@ def _has_same_world(directory: RunDirectory, job: Job) -> bool:
     stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
     names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight"}
     horizon_s = read_accepted_settings(directory)["training.horizon_s"]
-    end_s = min(horizon_s, stored.sunlight["end_s"].max(initial=0))
+    end_s = min(horizon_s, job.scenario.training.horizon_s, stored.sunlight["end_s"].max(initial=0))
     if not _are_close(_cut_sunlight(stored, end_s), _cut_sunlight(current, end_s)):
         return False
     if not all(_are_close(getattr(stored, name), getattr(current, name)) for name in names):

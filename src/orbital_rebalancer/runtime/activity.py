@@ -36,9 +36,6 @@ class SharedCounters:
         """Of the coordinator that sent the last BeginEpoch, or 0 before the first one."""
         self.filtered_hosts = allocate_counters(host_count)
         """Per host, 1 if this host's probes find the ports of all its coordinators filtered."""
-        self.initial_term = allocate_counters(1)
-        self.first_leader_id = mmap.mmap(-1, mmap.PAGESIZE)
-        """JoinedLog writes these two. The id is padded with NUL bytes."""
 
     def list_filtered_hosts(self) -> list[int]:
         return [index for index, is_filtered in enumerate(self.filtered_hosts) if is_filtered]

@@ -26,6 +26,7 @@ from orbital_rebalancer.base.errors import (
     DivergenceError,
     InfeasibleError,
     InputError,
+    LimitsChangedError,
     ViolationError,
 )
 from orbital_rebalancer.base.parallel import get_core_count, set_parent_death_signal
@@ -148,6 +149,8 @@ def describe_failure(error: BaseException) -> StopRun:
         return StopRun("bad_input", str(error))
     if isinstance(error, ViolationError | LogCorruptError):
         return StopRun("violated", str(error))
+    if isinstance(error, LimitsChangedError):
+        return StopRun("new_limits", str(error))
     if isinstance(error, DivergenceError):
         return StopRun("diverged", str(error))
     if isinstance(error, InfeasibleError | LogUnavailableError):

@@ -20,6 +20,7 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.facts import Faults
 from orbital_rebalancer.scenario.faults import Fault
 
 
@@ -98,8 +99,6 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """See Job."""
     start_id: int = 0
     """As in HostStarted."""
-    is_empty_replacement: bool = False
-    """As in Host, but False once the launcher has begun an attempt."""
     filtered_hosts: list[int] = []
     """The hosts whose coordinators' ports do not accept this host's connections."""
 
@@ -153,7 +152,9 @@ class LogFailure(msgspec.Struct, frozen=True, tag=True):
 class StopRun(msgspec.Struct, frozen=True, tag=True):
     """The run is over. Only "finished" means that the log has its last entry."""
 
-    status: Literal["finished", "stalled", "diverged", "bad_input", "violated", "failed"]
+    status: Literal[
+        "finished", "stalled", "diverged", "bad_input", "violated", "failed", "new_limits"
+    ]
     reason: str = ""
 
 
@@ -226,7 +227,7 @@ LAUNCHER_DECODER = build_decoder(
     | HostWarnings
 )
 HOST_DECODER = build_decoder(
-    EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict | TickDone
+    EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict | TickDone | Faults
 )
 CHILD_DECODER = build_decoder(
     DeliveryFailure | Conflict | TickDone | FaultFired | StopRun | LogFailure

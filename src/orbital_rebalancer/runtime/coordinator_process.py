@@ -14,7 +14,6 @@ from typing import TYPE_CHECKING, Any, cast
 import numpy as np
 
 from orbital_rebalancer.base.errors import ViolationError
-from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.protocol import effects
@@ -30,7 +29,6 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.append_position import write_append_position
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
 from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReport
@@ -38,6 +36,7 @@ from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.mirror import MirrorUnwritableError, add_mirror
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
@@ -49,7 +48,6 @@ from orbital_rebalancer.storage.commit_log import (
     LogUnwritableError,
     read_payloads,
 )
-from orbital_rebalancer.storage.sqlite_log import LogPrefix
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 
@@ -73,7 +71,8 @@ class CoordinatorProcess:
         self._config = host.job.build_leader_config(slot)
         if host.workers is not None:
             self._config = replace(self._config, evaluate=host.workers.evaluate)
-        self._log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
+        self._stored_log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
+        self._log = add_mirror(self._stored_log, host.job.scenario, host.deployment, host.directory)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
         self._hosts = HostLinks(host, self._queue_event, self._history.write, self._waits)
@@ -90,8 +89,6 @@ class CoordinatorProcess:
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
         self._plan_faults = PlanFaults(host.job)
-        self._is_election_synced = False
-        self._is_forkable = bool(settings.etcd_endpoints) and not host.deployment.hosts
         self._coordinator_id = ""
         self._pending_debits: set[bytes] = set()
         self._stored_debits: set[bytes] = set()
@@ -129,7 +126,8 @@ class CoordinatorProcess:
             stop = StopRun("finished")
         except Exception as error:
             stop = describe_failure(error)
-            is_local = isinstance(error, OSError) or isinstance(error.__cause__, OSError)
+            is_local = isinstance(error, OSError | MirrorUnwritableError)
+            is_local |= isinstance(error.__cause__, OSError)
             host_count = topology.host_count
             if is_local and topology.slot_count > 1 and has_majority(host_count - 1, host_count):
                 links = [links[topology.host_index]]  # A standby on another host takes over.
@@ -139,7 +137,7 @@ class CoordinatorProcess:
 
     async def _run_term(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
-        self._executor, self._is_election_synced = self._build_executor(term), False
+        self._executor = self._build_executor(term)
         transitions, endpoint = (
             self._host.counters.transitions,
             self._host.topology.satellite_count + self._slot,
@@ -150,9 +148,6 @@ class CoordinatorProcess:
         handler = self._leader.run(self._plan_faults.replay_log(payloads))
         result = None
         try:
-            if self._is_forkable:
-                with self._waits.enter_wait(Wait.COMMIT_LOG):
-                    write_append_position(self._host.directory, LogPrefix(term, 0))
             while True:
                 try:
                     effect = handler.send(result)
@@ -188,7 +183,9 @@ class CoordinatorProcess:
     def _store_debits(self) -> None:
         """Make the reported debits durable before the leader acts on the replies behind them."""
         with self._waits.enter_wait(Wait.COMMIT_LOG, sum(map(len, self._pending_debits))):
-            cast("EtcdLog", self._log).write_debits(self._coordinator_id, self._pending_debits)
+            cast("EtcdLog", self._stored_log).write_debits(
+                self._coordinator_id, self._pending_debits
+            )
         self._stored_debits |= self._pending_debits
         self._pending_debits.clear()
 
@@ -199,7 +196,6 @@ class CoordinatorProcess:
             case effects.AppendEntry():
                 self._history.flush()
                 with self._waits.enter_wait(Wait.COMMIT_LOG, len(effect.payload)):
-                    self._sync_append_position(effect.index)
                     self._executor.execute_effect(effect)
             case effects.StoreTensors():
                 await self._tensors.store_files(effect)
@@ -223,17 +219,6 @@ class CoordinatorProcess:
             case _:
                 return self._executor.execute_effect(effect)
         return None
-
-    def _sync_append_position(self, index: int) -> None:
-        """Make index and this term's Elected event durable, for runs/inherited_log.py."""
-        if not self._is_forkable:
-            return
-        host = self._host
-        write_append_position(host.directory, LogPrefix(self._tag.term, index + 1))
-        if not self._is_election_synced:
-            for path in host.history_path, host.directory.history, host.directory.root:
-                sync_path(path)
-            self._is_election_synced = True
 
     def _inject_fault(self) -> None:
         """Stop or kill this process, whose messages the gate has held back since the fault."""

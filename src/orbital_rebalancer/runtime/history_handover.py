@@ -30,10 +30,15 @@ class _HistoryChunk(msgspec.Struct, array_like=True):
     """Of the commit log when the job ended. An inventory is valid only at that length."""
 
 
+def list_handovers(deployment: Deployment) -> list[str]:
+    """Return the names of all logs of files that hosts may leave for host 0."""
+    history_names = (f"history-{index}" for index in range(1, len(deployment.hosts)))
+    return [*list_tensor_handovers(deployment), *history_names]
+
+
 def delete_handovers(deployment: Deployment, scenario: Scenario) -> None:
     """Delete the tensor files and histories that a job has left in etcd for host 0."""
-    history_names = (f"history-{index}" for index in range(1, len(deployment.hosts)))
-    for name in (*list_tensor_handovers(deployment), *history_names):
+    for name in list_handovers(deployment):
         with contextlib.closing(open_handover_log(deployment, scenario, name)) as log:
             if log.get_length():
                 log.delete_log()

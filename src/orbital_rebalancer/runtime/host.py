@@ -1,14 +1,10 @@
 """What a launcher hands to each process that it forks."""
 
-import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.execution.volatile_state import VolatileState
-from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import CompareLibraries
@@ -39,8 +35,6 @@ class Host:
     counters: SharedCounters
     workers: ModelWorkers | None = None
     training_queue: TrainingQueue | None = None
-    is_empty_replacement: bool = False
-    """Whether the job had begun at this start, although the directory had never taken part."""
 
     @property
     def satellites(self) -> range:
@@ -107,14 +101,3 @@ class Host:
     def stale_releases_path(self) -> Path:
         """The path of this host's StaleReleaseFile."""
         return self.directory.root / "stale-releases.json"
-
-    def get_volatile_state_path(self, satellite: int) -> Path:
-        return self.fault_directory / f"volatile-{satellite}"
-
-    def read_volatile_state(self, satellite: int) -> VolatileState | None:
-        """Return what the injector has kept of the satellite's memory, if anything."""
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            data = self.get_volatile_state_path(satellite).read_bytes()
-            state: VolatileState = build_decoder(VolatileState).decode(data)
-            return state
-        return None

@@ -55,13 +55,13 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.input_transfer import read_input_chunk
 from orbital_rebalancer.runtime.leader_monitor import LeaderMonitor
-from orbital_rebalancer.runtime.log_state import wait_for_job_end
+from orbital_rebalancer.runtime.log_monitor import monitor_log
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
 from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.tensor_transfer import TensorService
-from orbital_rebalancer.runtime.topology import describe_token_difference
+from orbital_rebalancer.runtime.topology import LOGGED_DIFFERENCES, describe_token_difference
 from orbital_rebalancer.runtime.watchdog import Watchdog
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 
@@ -114,7 +114,7 @@ class Launcher:
         self._log_failure: str | None = None
         self._stop: asyncio.Future[StopRun | None] = self._loop.create_future()
         """None stands for a signal."""
-        self._has_stopped = False
+        self._is_fresh = self._has_stopped = False
         self._mismatch: str | None = None
         self._is_fetched = asyncio.Event()
         self._host_zero_start_id = 0
@@ -125,7 +125,7 @@ class Launcher:
         The caller's tasks are supervised until then.
         """
         topology = self._host.topology
-        self._is_progress_known = is_fresh
+        self._is_progress_known = self._is_fresh = is_fresh
         with contextlib.suppress(OSError, msgspec.DecodeError):  # A power loss can empty the file.
             if not is_fresh:
                 content = self._host.directory.progress.read_bytes()
@@ -194,7 +194,7 @@ class Launcher:
             self._supervisor.watch_task(service, handle_outcome)
 
         def handle_outcome(outcome: bytes | StopRun) -> None:
-            """Only wait_for_job_end returns."""
+            """Only monitor_log returns."""
             self._request_stop(outcome if isinstance(outcome, StopRun) else StopRun("finished"))
 
         function = partial(sync_history_forever, host.directory.history)
@@ -205,7 +205,7 @@ class Launcher:
                 function = partial(workers.serve_forever, index, *timeouts_s)
                 start_service(f"model worker {index}", function, timeouts_s, [workers.listener])
         if host.topology.host_count > 1:
-            function = partial(wait_for_job_end, host)
+            function = partial(monitor_log, host)
             timeouts_s = timeout_s, max(self._settings.stall_timeout_s, 10 * timeout_s, 60.0)
             start_service("the log monitor", function, timeouts_s)
             function = partial(send_heartbeats_forever, host, os.getpid())
@@ -236,7 +236,9 @@ class Launcher:
             return
         peer_name, token = connection.refusal
         own_token = self._host.topology.listeners[None][0].security.token
-        if difference := describe_token_difference(own_token, token):
+        difference = describe_token_difference(own_token, token)
+        # A host that differs from a log with entries restarts or exits by itself.
+        if difference and (self._is_fresh or difference not in LOGGED_DIFFERENCES):
             self._record_mismatch(f"the host at {peer_name}", difference)
 
     def _compare_libraries(self, connection: Connection, message: CompareLibraries) -> None:
@@ -289,7 +291,6 @@ class Launcher:
             peer_tick_counts=self._heartbeats.tick_counts,
             stale_releases=self._host.job.stale_releases,
             start_id=get_start_id(self._host.history_path),
-            is_empty_replacement=self._host.is_empty_replacement and not self._term,
             filtered_hosts=self._host.counters.list_filtered_hosts(),
         )
         self._notify_subscribers(status)

@@ -186,7 +186,7 @@ def open_handover_log(
     deployment: Deployment, scenario: Scenario, name: str = "tensors"
 ) -> "EtcdLog":
     """Open a log of files for host 0. The entries of `tensors` are (name, content)."""
-    handover = replace(deployment, run_name=f"{deployment.run_name}/{name}")
+    handover = replace(deployment, log_id=f"{deployment.log_id}/{name}")
     return cast("EtcdLog", handover.open_log(scenario, Path()))
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.facts import StoppingLimits
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
@@ -33,25 +34,38 @@ LOOPBACK_ADDRESS = ("127.0.0.1", 0)
 LINK_TIMEOUT_FACTOR = 5
 """A connection to a launcher fails after this many failure timeouts without an acknowledgement."""
 _DIGEST_BYTES = 32
+LOGGED_DIFFERENCES = ("run ids", "stopping settings")
+"""Those that a log with entries decides."""
+_TOKEN_DIFFERENCES = (
+    None,
+    "orbital-rebalancer code or library versions",
+    "settings, inputs or user modules",
+    "etcd clusters behind cluster.etcd_endpoints",
+    *LOGGED_DIFFERENCES,
+)
+"""What each digest of a token stands for."""
 
 
 class Fingerprint(NamedTuple):
-    """Hashes that must be equal on every host."""
+    """What must be equal on every host."""
 
     code: str
     job: str
     etcd_cluster_id: int = 0
+    run_id: str = ""
+    limits: StoppingLimits | None = None
 
 
 def describe_token_difference(own_token: bytes, peer_token: bytes) -> str | None:
     """Return in what another host of this run differs, or None for a peer outside the run."""
-    if not peer_token.startswith(own_token[:_DIGEST_BYTES]):
-        return None
-    if not peer_token.startswith(own_token[: 2 * _DIGEST_BYTES]):
-        return "orbital-rebalancer code or library versions"
-    if not peer_token.startswith(own_token[: 3 * _DIGEST_BYTES]):
-        return "settings, inputs or user modules"
-    return "etcd clusters behind cluster.etcd_endpoints"
+    return next(
+        (
+            difference
+            for count, difference in enumerate(_TOKEN_DIFFERENCES, start=1)
+            if not peer_token.startswith(own_token[: count * _DIGEST_BYTES])
+        ),
+        None,
+    )
 
 
 @dataclass(frozen=True)
@@ -59,12 +73,14 @@ class Deployment:
     """The command-line settings of one launcher. Without hosts, it runs everything on loopback."""
 
     run_name: str
-    """Identifies the run in etcd."""
+    """Points to the run in etcd."""
     hosts: tuple[str, ...] = ()
     """HOST or HOST:PORT of every launcher."""
     host_index: int = 0
     bind_address: str | None = None
     credentials: Credentials | None = None
+    log_id: str = ""
+    """The key of the log in etcd. While it is empty, open_log follows run_name."""
 
     def open_log(
         self, scenario: Scenario, sqlite_path: Path, timeout_s: float | None = None
@@ -76,9 +92,10 @@ class Deployment:
 
         return EtcdLog(
             scenario.cluster.etcd_endpoints,
-            self.run_name,
+            self.log_id or self.run_name,
             self.credentials,
             timeout_s=timeout_s or DEFAULT_TIMEOUT_S,
+            is_log_id=bool(self.log_id),
         )
 
 
@@ -148,6 +165,8 @@ def _build_security(
         fingerprint.code,
         (fingerprint.job, settings.standby_count),
         fingerprint.etcd_cluster_id,
+        fingerprint.run_id,
+        fingerprint.limits,
     )
     return Security(
         b"".join(hashlib.sha256(repr(part).encode()).digest() for part in parts),

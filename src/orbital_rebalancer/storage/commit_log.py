@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
+from orbital_rebalancer.records.log_head import LogHead, build_log_head
+
 MAX_PAYLOAD_BYTES = 256 * 2**20
 
 
@@ -77,6 +79,9 @@ class CommitLog(Protocol):
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
         """Yield the entries from `first_index` up to the length at the start of iteration."""
 
+    def read_entry(self, index: int) -> LogEntry:
+        """Return entry `index`, which must be below the length."""
+
     def read_terms(self) -> list[TermRecord]:
         """Return every acquired term in increasing order."""
 
@@ -84,7 +89,7 @@ class CommitLog(Protocol):
         """Return the number of entries."""
 
     def is_archived(self) -> bool:
-        """Whether the log is empty because its run has finished and has copied it elsewhere."""
+        """Whether the log is empty because it was deleted, and has left its record."""
 
     def close(self) -> None:
         """Release connections. Idempotent."""
@@ -99,6 +104,13 @@ def read_payloads(log: CommitLog, term: int) -> Iterator[bytes]:
         if entry.term > term:
             raise FencedError(term, entry.index, entry.term, entry.index + 1)
         yield entry.payload
+
+
+def read_log_head(log: CommitLog) -> LogHead:
+    """Return the head that log had when the call began."""
+    length = log.get_length()
+    first_indices = (record.first_index for record in log.read_terms())
+    return build_log_head(length, first_indices, lambda index: log.read_entry(index).payload)
 
 
 def validate_entry(term: int, index: int, payload: bytes) -> None:

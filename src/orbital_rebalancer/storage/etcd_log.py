@@ -1,23 +1,18 @@
 """The replicated commit log, on etcd.
 
-Keys under the prefix:
+A log is keyed by its log id, which is the run_id unless a copied run has forked. Keys under it:
 
     head/{term,length,leader}        every write of an entry compares the term and the length
     terms/TERM                       the leader id
     entries/INDEX                    the manifest, which makes the entry visible
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
     debits/DIGEST                    a LoadDebited event of a job of several hosts
-    provisioned/HOST                 the host has generated its tiles for a log without entries
-    job-ids/ID                       the id in the first entry, for a release that computes ID
-    metadata/approval                the stopping limits that host 0 has validated, and the length
-    metadata/limits                  the stopping limits of the newest term
-    metadata/gauges/HOST             the battery gauges of a host whose satellites are stopped
-    metadata/modules/DIGEST          the code hash of a user's module, for each path and name
+    metadata/NAME                    what hosts tell each other before they run
 
 Keys that outlive the log:
 
-    archived/NAME                    the length and first leader of the name's last job, if finished
-    archived/NAME/LEADER             the length of each finished job, by its first leader's id
+    names/NAME                       the log id of the run that last started under NAME
+    deleted/LOG_ID                   the permanent record of a deleted log
 
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
 value, and no writer can damage the chunks of another.
@@ -34,7 +29,6 @@ import msgspec
 import xxhash
 from aetcd.utils import prefix_range_end
 
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
     FencedError,
@@ -57,7 +51,8 @@ _CONCURRENT_ENTRY_COUNT = 16
 _MANIFEST_PAGE_SIZE = 1000
 _DEBIT_BATCH_SIZE = 16
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
-_ARCHIVED_PREFIX = b"/orbital-rebalancer/archived/"
+_NAMES_PREFIX = b"/orbital-rebalancer/names/"
+_DELETED_PREFIX = b"/orbital-rebalancer/deleted/"
 _Result = TypeVar("_Result")
 
 
@@ -67,28 +62,56 @@ class _Manifest(NamedTuple):
 
 
 class EtcdLog:
-    """Implements CommitLog. A request that fails for `timeout_s` raises LogUnavailableError."""
+    """Implements CommitLog. A request that fails for `timeout_s` raises LogUnavailableError.
+
+    name is a run's name or a log id. A name is looked up until its log has a term, so a client can
+    open a run that has yet to start. If is_log_id, it is never looked up.
+    """
 
     def __init__(
         self,
         endpoints: Sequence[str],
-        prefix: str,
+        name: str,
         credentials: Credentials | None = None,
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        is_log_id: bool = False,
     ) -> None:
         self._client = EtcdClient(endpoints, credentials, timeout_s)
-        # Quoting keeps the keys of prefix "a/b" out of the range of prefix "a".
-        name = quote(prefix, safe="").encode()
-        self._root = _LOGS_PREFIX + name + b"/"
-        self._archived_key = _ARCHIVED_PREFIX + name
-        self._archived_lengths_prefix = self._archived_key + b"/"
+        self._unresolved_name = None if is_log_id else name
+        self._select_log(name)
+
+    def _select_log(self, log_id: str) -> None:
+        self.log_id = log_id
+        self._root = _LOGS_PREFIX + _quote_name(log_id) + b"/"
+        self._deleted_key = _DELETED_PREFIX + _quote_name(log_id)
         self._head_prefix = self._root + b"head/"
         self._debits_prefix = self._root + b"debits/"
+        self._metadata_prefix = self._root + b"metadata/"
         self._term_key = self._head_prefix + b"term"
         self._length_key = self._head_prefix + b"length"
         self._leader_key = self._head_prefix + b"leader"
         self._head_request = _build_prefix_request(self._head_prefix)
+
+    def _resolve_name(self) -> None:
+        if (name := self._unresolved_name) is not None:
+            self._select_log(self.read_named_log_id(name) or name)
+
+    def read_named_log_id(self, name: str) -> str:
+        """Return the log id to which name points, or an empty string."""
+        return self._read_value(_NAMES_PREFIX + _quote_name(name)).decode()
+
+    def swap_name(self, name: str, expected_log_id: str) -> bool:
+        """Point name to this log, if read_named_log_id would return expected_log_id."""
+        key = _NAMES_PREFIX + _quote_name(name)
+        condition = (
+            _compare_value(key, expected_log_id) if expected_log_id else _compare_absent(key)
+        )
+        request = rpc.TxnRequest(
+            compare=[condition], success=[_build_put(key, self.log_id.encode())]
+        )
+        self._client.call("Txn", request)
+        return self.read_named_log_id(name) == self.log_id  # A retry may have failed its condition.
 
     def get_leadership(self) -> Leadership:
         return self._read_head()[0]
@@ -107,8 +130,8 @@ class EtcdLog:
             _build_put(self._build_key(b"terms", term), leader_id.encode()),
         ]
         if expected_term == 0:
-            # A coordinator of an archived job may still run. A new job calls clear_archive first.
-            conditions = [_compare_absent(self._term_key), _compare_absent(self._archived_key)]
+            # A coordinator of a job whose log is deleted may still run.
+            conditions = [_compare_absent(self._term_key), _compare_absent(self._deleted_key)]
             operations.append(_build_put(self._length_key, b"0"))
             terms_end = prefix_range_end(self._root + b"terms/")  # of an interrupted restore_log
             operations.append(_build_delete(self._build_key(b"terms", 2), terms_end))
@@ -145,7 +168,9 @@ class EtcdLog:
         errors = []
         for _ in self._client.rotate_members():  # Only one member's database may be corrupt.
             try:
-                for entry in self._read_member_entries(first_index):
+                for entry in self._read_chunks(
+                    self._read_manifests(first_index, self.get_length())
+                ):
                     first_index = entry.index + 1
                     yield entry
                 return
@@ -153,8 +178,14 @@ class EtcdLog:
                 errors.append(error)
         raise errors[0]
 
-    def _read_member_entries(self, first_index: int) -> Iterator[LogEntry]:
-        manifests = self._read_manifests(first_index)
+    def read_entry(self, index: int) -> LogEntry:
+        def read_member_entry() -> LogEntry:
+            self._resolve_name()
+            return next(self._read_chunks(self._read_manifests(index, index + 1)))
+
+        return self._retry_on_members(read_member_entry)
+
+    def _read_chunks(self, manifests: Iterator[tuple[int, _Manifest]]) -> Iterator[LogEntry]:
         while batch := list(islice(manifests, _CONCURRENT_ENTRY_COUNT)):
             prefixes = [self._build_chunk_prefix(*item) for item in batch]
             requests = [_build_prefix_request(key, _CONCURRENT_CHUNK_COUNT) for key in prefixes]
@@ -170,9 +201,10 @@ class EtcdLog:
     def read_terms(self) -> list[TermRecord]:
         # first_index is computed, not stored: storing it would make acquire_term conditional on
         # the length, and a leader that keeps appending could then starve its successor.
+        self._resolve_name()
         request = _build_prefix_request(self._root + b"terms/", _MANIFEST_PAGE_SIZE)
         leader_ids = [key_value.value.decode() for key_value in self._scan_range(request)]
-        entry_terms = [manifest.term for _, manifest in self._read_manifests(0)]
+        entry_terms = [manifest.term for _, manifest in self._read_manifests(0, self.get_length())]
         return [
             TermRecord(term, leader_id, bisect.bisect_left(entry_terms, term))
             for term, leader_id in enumerate(leader_ids, start=1)
@@ -180,99 +212,77 @@ class EtcdLog:
 
     def delete_log(self) -> None:
         """Delete this log and make its space reusable. Compacts the history of the whole etcd."""
+        self._resolve_name()
         request = rpc.DeleteRangeRequest(key=self._root, range_end=prefix_range_end(self._root))
         _compact_history(self._client, self._client.call("DeleteRange", request).header.revision)
         self._client.clear_quota_alarm()
 
-    def archive_log(self) -> None:
-        """Delete a finished log that has been copied. A marker tells hosts that return later."""
-        marker = _build_archive_marker(self) or self._read_value(self._archived_key)
-        operations = [_build_put(self._archived_key, marker), *self._build_length_puts(marker)]
-        request = rpc.TxnRequest(success=operations)
+    def archive_log(self, record: bytes, length: int) -> bool:
+        """Replace the log with a permanent record, unless it has grown beyond length.
+
+        Return whether it is deleted.
+        """
+        put = _build_put(self._deleted_key, record)
+        deletion = _build_delete(self._root, prefix_range_end(self._root))
+        conditions = [_compare_number(self._length_key, length)]
         try:
-            self._client.call("Txn", request)
+            self._client.call("Txn", rpc.TxnRequest(compare=conditions, success=[put, deletion]))
         except LogUnwritableError:  # Above the quota, etcd accepts only the deletion.
-            self.delete_log()
+            self._client.call("Txn", rpc.TxnRequest(compare=conditions, success=[deletion]))
+        if self.get_length():
+            return False
+        self.delete_log()  # reclaims the space
+        if not self.is_archived():
             with suppress(LogUnwritableError):  # Other logs may still fill the quota.
-                self._client.call("Txn", request)
-        else:
-            self.delete_log()
+                self._client.call("Txn", rpc.TxnRequest(success=[put]))
+        return True
 
-    def _build_length_puts(self, marker: bytes) -> list[Any]:
-        """Return the operation that stores the length in marker under its job's own key, if any."""
-        length, _, origin = marker.partition(b" ")
-        return [_build_put(self._archived_lengths_prefix + origin, length)] if origin else []
+    def read_deletion_record(self) -> bytes:
+        """Return the record of archive_log or of an unfinished restore_log, or b""."""
+        return self._read_value(self._deleted_key)
 
-    def restore_log(self, source: CommitLog) -> None:
-        """Undo archive_log from its copy. The log stays empty until the last transaction."""
+    def delete_deletion_record(self) -> None:
+        """Make a deleted log look like one that etcd has never had."""
+        self._client.call("DeleteRange", rpc.DeleteRangeRequest(key=self._deleted_key))
 
-        def write_operations(*operations: Any) -> None:
-            condition = _compare_absent(self._term_key)
-            self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
+    def restore_log(self, source: CommitLog, record: bytes) -> None:
+        """Fill this log from source, unless it has a term. Several clients may do so at once.
 
-        marker = _build_archive_marker(source)
-        write_operations(_build_put(self._archived_key, marker))  # The other hosts wait meanwhile.
-        prefix = self._root + b"provisioned/"
-        if key_values := self._client.call("Range", _build_prefix_request(prefix)).kvs:
-            indices = [int(key_value.key.removeprefix(prefix)) for key_value in key_values]
-            raise InputError(
-                f"hosts {indices} found no trace of this job in etcd, took it for a new one and "
-                "generated their tiles again. Stop them, delete their directories and launch them "
-                "again. Then repeat this command."
-            )
-        for index, term, payload in source.read_entries():
-            manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
-            prefix = self._build_chunk_prefix(index, manifest)
-            size = SINGLE_REQUEST_BYTES if len(payload) <= SINGLE_REQUEST_BYTES else CHUNK_BYTES
-            for offset in range(0, len(payload), size):
-                chunk = payload[offset : offset + size]
-                write_operations(_build_put(prefix + b"%012d" % offset, chunk))
-            entry_key = self._build_key(b"entries", index)
-            write_operations(_build_put(entry_key, msgspec.json.encode(manifest)))
-        for term, leader_id, _ in source.read_terms():
-            write_operations(_build_put(self._build_key(b"terms", term), leader_id.encode()))
-        term, leader_id = source.get_leadership()
-        write_operations(
+        Until the last transaction, the log counts as deleted with record.
+        """
+
+        def build_transaction(*operations: Any) -> Any:
+            return rpc.TxnRequest(compare=[_compare_absent(self._term_key)], success=operations)
+
+        def list_puts() -> Iterator[Any]:
+            for index, term, payload in source.read_entries():
+                manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
+                prefix = self._build_chunk_prefix(index, manifest)
+                size = SINGLE_REQUEST_BYTES if len(payload) <= SINGLE_REQUEST_BYTES else CHUNK_BYTES
+                for offset in range(0, len(payload), size):
+                    yield _build_put(prefix + b"%012d" % offset, payload[offset : offset + size])
+                yield _build_put(self._build_key(b"entries", index), msgspec.json.encode(manifest))
+            for term, leader_id, _ in source.read_terms():
+                yield _build_put(self._build_key(b"terms", term), leader_id.encode())
+
+        (term, leader_id), length = source.get_leadership(), source.get_length()
+        self._client.call("Txn", build_transaction(_build_put(self._deleted_key, record)))
+        requests = map(build_transaction, list_puts())
+        while batch := list(islice(requests, _CONCURRENT_ENTRY_COUNT)):
+            self._client.call_concurrently("Txn", batch)
+        terms_end = prefix_range_end(self._root + b"terms/")  # of an interrupted, longer source
+        request = build_transaction(
             _build_put(self._term_key, b"%d" % term),
             _build_put(self._leader_key, leader_id.encode()),
-            _build_put(self._length_key, b"%d" % source.get_length()),
-            _build_delete(self._archived_key, b""),
-            _build_delete(self._archived_lengths_prefix + marker.partition(b" ")[2], b""),
+            _build_put(self._length_key, b"%d" % length),
+            _build_delete(self._build_key(b"terms", term + 1), terms_end),
+            _build_delete(self._deleted_key, b""),
         )
-
-    def read_archived_length(self, copy: CommitLog) -> int | None:
-        """Return the length at which the log of copy was archived, or None without its marker.
-
-        A marker of release 0.3.0 is empty, and gives 0.
-        """
-        copy_origin = _build_archive_marker(copy).partition(b" ")[2]
-        if length := self._read_value(self._archived_lengths_prefix + copy_origin):
-            return int(length)
-        length, _, origin = self._read_value(self._archived_key).partition(b" ")
-        if not origin:
-            return 0 if self.is_archived() else None
-        return int(length) if origin == copy_origin else None
+        self._client.call("Txn", request)
 
     def read_first_leader_id(self) -> str:
         """Return the leader id of term 1, which is empty for a log without a term."""
         return self._read_value(self._build_key(b"terms", 1)).decode()
-
-    def is_job_archived(self, first_leader_id: str) -> bool:
-        """Return whether the log of first_leader_id is archived, even if its name is reused."""
-        return self.read_first_leader_id() != first_leader_id and bool(
-            self._read_value(self._archived_lengths_prefix + first_leader_id.encode())
-        )
-
-    def has_archived_lengths(self) -> bool:
-        """Return whether etcd has the length of any finished job of this name."""
-        request = _build_prefix_request(self._archived_lengths_prefix, limit=1)
-        return bool(self._client.call("Range", request).kvs)
-
-    def delete_archived_lengths(self) -> None:
-        """Delete the lengths of all finished jobs of this name, so that backups can continue."""
-        prefix = self._archived_lengths_prefix
-        request = rpc.DeleteRangeRequest(key=prefix, range_end=prefix_range_end(prefix))
-        self._client.call("DeleteRange", request)
 
     def _read_value(self, key: bytes) -> bytes:
         key_values = self._client.call("Range", rpc.RangeRequest(key=key)).kvs
@@ -284,42 +294,19 @@ class EtcdLog:
         request.count_only = True
         return int(self._client.call("Range", request).count)
 
-    def clear_archive(self) -> None:
-        """Free the name of an archived log for a new job. A log with a term is not changed."""
-        operations = [
-            *self._build_length_puts(self._read_value(self._archived_key)),  # for format version 4
-            _build_delete(self._archived_key, b""),
-            _build_delete(self._root, prefix_range_end(self._root)),
-        ]
-        condition = _compare_absent(self._term_key)
-        self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
-
-    def mark_provisioned(self, host_index: int, is_provisioned: bool) -> None:
-        """restore_log refuses while a host has the tiles of a job that has yet to begin."""
-        key = self._build_key(b"provisioned", host_index)
-        operation = _build_put(key, b"") if is_provisioned else _build_delete(key, b"")
-        self._client.call("Txn", rpc.TxnRequest(success=[operation]))
-
-    def write_job_alias(self, alias: str, job_id: str) -> None:
-        """Record that the job job_id of this log is the one for which a later release has alias."""
-        self._client.call(
-            "Put", rpc.PutRequest(key=self._build_alias_key(alias), value=job_id.encode())
-        )
-
-    def resolve_job_alias(self, alias: str) -> str:
-        """Return the job_id of write_job_alias, or else alias."""
-        key_values = self._client.call(
-            "Range", rpc.RangeRequest(key=self._build_alias_key(alias))
-        ).kvs
-        return str(key_values[0].value.decode()) if key_values else alias
-
     def write_metadata(self, name: str, value: bytes | None) -> None:
         """Store value until the log is deleted. None deletes the key."""
-        key = self._root + b"metadata/" + name.encode()
+        key = self._metadata_prefix + name.encode()
         if value is None:
             self._client.call("DeleteRange", rpc.DeleteRangeRequest(key=key))
         else:
             self._client.call("Put", rpc.PutRequest(key=key, value=value))
+
+    def list_metadata(self, prefix: str) -> dict[str, bytes]:
+        """Return the values whose names start with prefix, by the rest of the name."""
+        key = self._metadata_prefix + prefix.encode()
+        key_values = self._scan_range(_build_prefix_request(key, _MANIFEST_PAGE_SIZE))
+        return {item.key.removeprefix(key).decode(): bytes(item.value) for item in key_values}
 
     def write_metadata_if_absent(self, names: set[str], value: bytes) -> bytes | None:
         """Store value for all of names, or for none. Return it, or another value that one has.
@@ -343,16 +330,14 @@ class EtcdLog:
 
     def read_metadata(self, name: str) -> bytes | None:
         """Return the value of the last write_metadata for name, if any."""
-        key = self._root + b"metadata/" + name.encode()
+        key = self._metadata_prefix + name.encode()
         key_values = self._client.call("Range", rpc.RangeRequest(key=key)).kvs
         return bytes(key_values[0].value) if key_values else None
 
     def write_debits(self, leader_id: str, lines: Iterable[bytes]) -> None:
         """Store each of lines once. Raise FencedError unless leader_id has the current term."""
         # Unlike the term, the id also fences a coordinator of an earlier job of this name.
-        fence = rpc.Compare(
-            key=self._leader_key, target="VALUE", result="EQUAL", value=leader_id.encode()
-        )
+        fence = _compare_value(self._leader_key, leader_id)
         failure, prefix = [rpc.RequestOp(request_range=self._head_request)], self._debits_prefix
         puts = (
             _build_put(prefix + xxhash.xxh3_128_hexdigest(line).encode(), line) for line in lines
@@ -372,16 +357,13 @@ class EtcdLog:
             if item.key.endswith(xxhash.xxh3_128_hexdigest(item.value).encode())
         ]
 
-    def _build_alias_key(self, alias: str) -> bytes:
-        return self._root + b"job-ids/" + alias.encode()
-
     def get_cluster_id(self) -> int:
         """Return the id of the etcd cluster. It outlives every restart and change of members."""
         self.get_length()
         return self._client.cluster_id
 
     def is_archived(self) -> bool:
-        return bool(self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).count)
+        return bool(self.read_deletion_record())
 
     def close(self) -> None:
         self._client.close()
@@ -426,8 +408,7 @@ class EtcdLog:
                 yield [build_chunk_transaction(offset) for offset in batch]
         yield [rpc.TxnRequest(compare=fence, success=operations, failure=failure)]
 
-    def _read_manifests(self, first_index: int) -> Iterator[tuple[int, _Manifest]]:
-        length = self.get_length()
+    def _read_manifests(self, first_index: int, length: int) -> Iterator[tuple[int, _Manifest]]:
         request = rpc.RangeRequest(
             key=self._build_key(b"entries", first_index),
             range_end=self._build_key(b"entries", length),
@@ -453,9 +434,13 @@ class EtcdLog:
             response = self._client.call("Range", request)
 
     def _read_head(self) -> tuple[Leadership, int]:
-        return self._retry_on_members(
+        self._resolve_name()
+        leadership, length = self._retry_on_members(
             lambda: self._parse_head(self._client.call("Range", self._head_request))
         )
+        if leadership.term:
+            self._unresolved_name = None
+        return leadership, length
 
     def _retry_on_members(self, operation: Callable[[], _Result]) -> _Result:
         """Repeat the idempotent operation on the next member after each LogCorruptError."""
@@ -484,10 +469,10 @@ class EtcdLog:
         return self._build_key(b"chunks", index) + f"/{manifest.term}-{manifest.digest}/".encode()
 
 
-def list_log_names(
+def list_log_ids(
     endpoints: Sequence[str], credentials: Credentials | None, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> list[str]:
-    """Return the name of each log."""
+    """Return the id of each log."""
     with closing(EtcdClient(endpoints, credentials, timeout_s)) as client:
         request, names = _build_prefix_request(_LOGS_PREFIX, limit=1), []
         request.keys_only = True
@@ -501,15 +486,15 @@ def list_log_names(
     return names
 
 
-def count_log_entries(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
-    """Return the entry count of each log, by name."""
-    entry_counts = {}
-    for name in list_log_names(endpoints, credentials):
-        with closing(EtcdLog(endpoints, name, credentials)) as log:
-            entry_counts[name] = 0
-            with suppress(LogCorruptError):  # A damaged log is listed, so that it can be deleted.
-                entry_counts[name] = log.get_length()
-    return entry_counts
+def read_deletion_records(
+    endpoints: Sequence[str], credentials: Credentials | None
+) -> dict[str, bytes]:
+    """Return the record of each deleted log, by log id."""
+    with closing(EtcdClient(endpoints, credentials, DEFAULT_TIMEOUT_S)) as client:
+        key_values = client.call("Range", _build_prefix_request(_DELETED_PREFIX)).kvs
+    return {
+        unquote(item.key.removeprefix(_DELETED_PREFIX).decode()): item.value for item in key_values
+    }
 
 
 def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> None:
@@ -520,10 +505,9 @@ def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> Non
         client.clear_quota_alarm(must_shrink=True)
 
 
-def _build_archive_marker(log: CommitLog) -> bytes:
-    """Return the length, and the first leader's random id, since a later job may reuse the name."""
-    terms = log.read_terms()
-    return f"{log.get_length()} {terms[0].leader_id}".encode() if terms else b""
+def _quote_name(name: str) -> bytes:
+    """Quoting keeps the keys of the name "a/b" out of the range of the name "a"."""
+    return quote(name, safe="").encode()
 
 
 def _compact_history(client: EtcdClient, revision: int) -> None:
@@ -555,7 +539,11 @@ def _build_delete(start_key: bytes, end_key: bytes) -> Any:
 
 
 def _compare_number(key: bytes, number: int) -> Any:
-    return rpc.Compare(key=key, target="VALUE", result="EQUAL", value=b"%d" % number)
+    return _compare_value(key, str(number))
+
+
+def _compare_value(key: bytes, value: str) -> Any:
+    return rpc.Compare(key=key, target="VALUE", result="EQUAL", value=value.encode())
 
 
 def _compare_absent(key: bytes) -> Any:

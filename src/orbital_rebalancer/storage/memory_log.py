@@ -43,6 +43,9 @@ class MemoryLog:
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
         yield from self._entries[first_index:]
 
+    def read_entry(self, index: int) -> LogEntry:
+        return self._entries[index]
+
     def read_terms(self) -> list[TermRecord]:
         return list(self._terms)
 

@@ -7,9 +7,10 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from itertools import islice, product
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import acquire_lock
@@ -43,14 +44,8 @@ CREATE TABLE IF NOT EXISTS checksums (entry_index INTEGER PRIMARY KEY, checksum 
 _RETRY_INTERVAL_S = 0.005
 _LOCK_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
 _WRITE_RETRY_S = 2.0
+_IMPORT_BATCH_SIZE = 64
 _WRITE_ADVICE = "Check the free disk space, the disk quota and `ulimit -f`, then resume the run."
-
-
-class LogPrefix(NamedTuple):
-    """The size that a log had at some earlier time."""
-
-    term_count: int
-    entry_count: int
 
 
 class SqliteLog:
@@ -98,7 +93,7 @@ class SqliteLog:
             head = (self.get_leadership().term, self.get_length())
             if head == (term, index):
                 self._insert_entry(entry)
-            elif index >= head[1] or self._read_entry(index) != entry:
+            elif index >= head[1] or self.read_entry(index) != entry:
                 raise FencedError(term, index, *head)
 
         self._run_in_transaction(insert_if_current)
@@ -106,7 +101,7 @@ class SqliteLog:
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
         # One query per entry: an open cursor would block checkpoints while the caller works.
         for index in range(first_index, self.get_length()):
-            yield self._read_entry(index)
+            yield self.read_entry(index)
 
     def read_terms(self) -> list[TermRecord]:
         rows = self._query_rows("SELECT term, leader_id, first_index FROM terms ORDER BY term")
@@ -115,28 +110,38 @@ class SqliteLog:
     def get_length(self) -> int:
         return int(self._query_rows("SELECT coalesce(max(entry_index) + 1, 0) FROM entries")[0][0])
 
-    def import_log(self, source: CommitLog, prefix: LogPrefix | None = None) -> None:
-        """Atomically add what `source`, or its `prefix`, holds beyond this log.
+    def import_log(self, source: CommitLog, max_length: int | None = None) -> None:
+        """Add what `source` holds beyond this log, up to `max_length` entries.
 
-        This log must be a prefix of it.
+        This log must be a prefix of `source`, and stays one at every instant. No transaction waits
+        for `source`, and several processes may import at once.
         """
-        term_count, length = prefix or (None, source.get_length())
-        terms = [item for item in source.read_terms()[:term_count] if item.first_index <= length]
+        own_terms, own_length = self.read_terms(), self.get_length()  # before source is read
+        length = source.get_length()
+        is_same_term = source.get_leadership() == (own_terms[-1][:2] if own_terms else None)
+        terms = own_terms if is_same_term else source.read_terms()
+        if (
+            own_terms != terms[: len(own_terms)]
+            or own_length > length
+            or (own_length and source.read_entry(own_length - 1) != self.read_entry(own_length - 1))
+        ):
+            raise LogCorruptError(f"{self._path} is not a prefix of the source log")
+        if max_length is not None:
+            length = max(min(length, max_length), own_length)
+        entries = islice(source.read_entries(own_length), length - own_length)
+        while batch := list(islice(entries, _IMPORT_BATCH_SIZE)):
+            self._run_in_transaction(partial(self._insert_missing, terms[: batch[-1].term], batch))
+        terms = [record for record in terms if record.first_index <= length]
+        if len(terms) > self.get_leadership().term:
+            self._run_in_transaction(partial(self._insert_missing, terms, []))
 
-        def insert_suffix() -> None:
-            own_terms, own_length = self.read_terms(), self.get_length()
-            if own_terms != terms[: len(own_terms)] or (
-                own_length > 0
-                and next(source.read_entries(own_length - 1), None)
-                != self._read_entry(own_length - 1)
-            ):
-                raise LogCorruptError(f"{self._path} is not a prefix of the source log")
-            for record in terms[len(own_terms) :]:
-                self._insert_term(record)
-            for entry in islice(source.read_entries(own_length), length - own_length):
+    def _insert_missing(self, terms: list[TermRecord], entries: list[LogEntry]) -> None:
+        term_count, length = self.get_leadership().term, self.get_length()
+        for record in terms[term_count:]:
+            self._insert_term(record)
+        for entry in entries:
+            if entry.index >= length:
                 self._insert_entry(entry)
-
-        self._run_in_transaction(insert_suffix)
 
     def is_archived(self) -> bool:
         return False
@@ -144,7 +149,7 @@ class SqliteLog:
     def close(self) -> None:
         self._run_with_retries(self._connection.close)
 
-    def _read_entry(self, index: int) -> LogEntry:
+    def read_entry(self, index: int) -> LogEntry:
         rows = self._query_rows(
             "SELECT term, payload, checksum FROM entries LEFT JOIN checksums USING (entry_index) "
             "WHERE entry_index = ?",
@@ -222,10 +227,10 @@ class SqliteLog:
             waited_s += _RETRY_INTERVAL_S
 
 
-def copy_log(source: CommitLog, sqlite_path: Path | str, prefix: LogPrefix | None = None) -> None:
-    """Copy `source`, or its `prefix`, to a SQLite log, or bring an earlier copy up to date.
+def copy_log(source: CommitLog, sqlite_path: Path | str, max_length: int | None = None) -> None:
+    """Copy up to `max_length` entries of `source` to a SQLite log, or extend an earlier copy.
 
-    An interrupted call leaves the earlier copy, or no file at sqlite_path.
+    An interrupted call leaves at least the earlier copy, or no file at sqlite_path.
     """
     path = Path(sqlite_path)
     written_path = path if path.exists() else path.with_name(f".{path.name}.partial")
@@ -234,7 +239,7 @@ def copy_log(source: CommitLog, sqlite_path: Path | str, prefix: LogPrefix | Non
         for stem, suffix in product((path, written_path), ("", "-wal", "-shm")):
             Path(f"{stem}{suffix}").unlink(missing_ok=True)
     with closing(SqliteLog(written_path)) as destination:
-        destination.import_log(source, prefix)
+        destination.import_log(source, max_length)
     if written_path != path:
         if Path(f"{written_path}-wal").exists():  # close does not report a failed checkpoint
             raise LogUnwritableError(f"cannot write the commit log {path}. {_WRITE_ADVICE}")

@@ -1,0 +1,43 @@
+"""What a start needs to know about a log, without replaying it."""
+
+import hashlib
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from orbital_rebalancer.records.facts import Limits, StoppingLimits
+from orbital_rebalancer.records.log import FinishStatus, Genesis, decode_log_record, find_finish
+
+
+class LogHead(msgspec.Struct, frozen=True, kw_only=True):
+    """Summarizes the first `length` entries of a log. A deleted log leaves this record."""
+
+    length: int = 0
+    head_hash: bytes = b""
+    """The SHA-256 of the last payload."""
+    outcome: FinishStatus | None = None
+    """None unless the job has finished."""
+    limits: tuple[StoppingLimits, ...] = ()
+    """All that the log has had, ending with the current ones. An older log may state none."""
+
+
+def hash_payload(payload: bytes) -> bytes:
+    return hashlib.sha256(payload).digest()
+
+
+def build_log_head(
+    length: int, first_indices: Iterable[int], read_payload: Callable[[int], bytes]
+) -> LogHead:
+    """first_indices has the index of each term's first entry. Only such an entry sets limits."""
+    if not length:
+        return LogHead()
+    indices = sorted({index for index in first_indices if index < length})
+    records = map(decode_log_record, map(read_payload, indices))
+    limits = [record.limits for record in records if isinstance(record, Genesis | Limits)]
+    finish = find_finish(map(read_payload, reversed(range(length))))
+    return LogHead(
+        length=length,
+        head_hash=hash_payload(read_payload(length - 1)),
+        outcome=finish.status if finish else None,
+        limits=tuple(filter(None, [*limits, finish.limits if finish else None])),
+    )

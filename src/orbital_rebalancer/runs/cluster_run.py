@@ -1,0 +1,139 @@
+"""Runs one host's processes for a log that it may join."""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from orbital_rebalancer.base.descriptors import advance_log_offsets
+from orbital_rebalancer.base.errors import (
+    DivergenceError,
+    InfeasibleError,
+    InputError,
+    LimitsChangedError,
+)
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.prediction.calibration import read_profile
+from orbital_rebalancer.prediction.ground_training import estimate_ground_training
+from orbital_rebalancer.records.log import get_stopping_limits
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import find_last_terms
+from orbital_rebalancer.runs.finishing import verify_stores
+from orbital_rebalancer.runs.forecasts import load_forecast
+from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.job_setup import PreparedJob
+from orbital_rebalancer.runs.outputs import write_json
+from orbital_rebalancer.runs.results import write_results
+from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_intact_tiles
+from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
+from orbital_rebalancer.runtime.cluster import bind_host, query_fingerprint, run_host
+from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.tasks import Task
+
+ProgressCallback = Callable[[Progress], None] | None
+
+
+def run_cluster(
+    prepared: PreparedJob, log: StoppedLog, is_fresh: bool, on_progress: ProgressCallback
+) -> float:
+    """Return the provisioning time. A run that stops still gets its tables and models.
+
+    If is_fresh, the log has no entry, and the stores are provisioned.
+    """
+    job, directory, host_index = prepared.job, log.directory, log.deployment.host_index
+    if not job.scenario.ground.archive:
+        stale_releases, list_tiles = find_stale_releases(job, log), partial(list_intact_tiles, job)
+        job = dataclasses.replace(job, stale_releases=stale_releases, list_intact_tiles=list_tiles)
+    fingerprint, description = prepared.fingerprint, "Starting the satellites and planning"
+    if log.host_count > 1:
+        fingerprint = query_fingerprint(job.scenario, log.deployment, fingerprint)
+        fingerprint = fingerprint._replace(limits=get_stopping_limits(job.scenario.training))
+        description = (
+            f"Waiting for {log.host_count} hosts with the same code, scenario and inputs "
+            f"(here: code {fingerprint.code}, job {job.job_id})"
+        )
+    start_stage, provisioning_wall_s = contextlib.ExitStack(), 0.0
+
+    def report_progress(progress: Progress) -> None:
+        start_stage.close()
+        write_json(directory.progress, progress, is_durable=False)
+        if on_progress is not None:
+            on_progress(progress)
+
+    initial_activity = _describe_activity(directory) if log.host_count > 1 else None
+    with contextlib.ExitStack() as stack:
+        topology = bind_host(job, log.deployment, fingerprint)
+        stack.callback(topology.close)
+        log_offsets = stack.enter_context(contextlib.ExitStack())
+        log_offsets.enter_context(advance_log_offsets())
+        tasks, settings = list[Task](), job.scenario.cluster
+        if host_index == 0 and not directory.forecast.exists():
+            timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+            write_forecast = partial(_write_forecast, prepared.inputs, directory)
+            tasks.append(Task("the forecast", write_forecast, *timeouts_s))
+            stack.callback(tasks[0].close)
+        write_inventory = partial(verify_stores, job, log.deployment, directory)
+        try:
+            with enter_stage("Waiting for the next commit"), start_stage:
+                start_stage.enter_context(enter_stage(description))
+                provisioning_wall_s = run_host(
+                    job,
+                    log.deployment,
+                    topology,
+                    directory,
+                    is_fresh,
+                    report_progress,
+                    write_inventory,
+                    tasks,
+                )
+        except DivergenceError as error:
+            if host_index > 0:
+                raise InfeasibleError(str(error)) from error
+            log.finish_job("diverged", str(error))
+        except LimitsChangedError:
+            raise
+        except BaseException:
+            log_offsets.close()  # write_results calls the user's model in this process.
+            if host_index == 0:
+                _write_stopped_results(job, log, initial_activity)
+            raise
+        for task in tasks:
+            with enter_stage("Waiting for the forecast"):
+                task.wait_for_outcome(settings.stall_timeout_s)
+    return provisioning_wall_s
+
+
+def _write_stopped_results(job: Job, log: StoppedLog, initial_activity: object) -> None:
+    """The log may be empty or unreachable, and the disk full."""
+    errors = InputError, InfeasibleError, OSError
+    # The history of a host 0 that has met no other host shows no gap for the later entries.
+    if log.host_count > 1 and initial_activity != _describe_activity(log.directory):
+        with contextlib.suppress(*errors):
+            log.update_mirror(timeout_s=SNAPSHOT_TIMEOUT_S)
+    with contextlib.suppress(*errors):
+        write_results(job, log.directory)
+
+
+def _describe_activity(directory: RunDirectory) -> tuple[object, ...]:
+    """Return a value that changes once host 0 takes part in a term, or fetches a host's files."""
+    paths = (*directory.history.glob("host-[!0]*"), *directory.tensors.glob("*"))
+    return find_last_terms(directory), {path: path.stat().st_size for path in paths}
+
+
+def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
+    """Predict the run from the initial state alone, beside the start of the cluster."""
+    forecast = load_forecast(
+        inputs.scenario,
+        inputs.world,
+        inputs.label_counts,
+        inputs.class_names,
+        read_profile(directory),
+    )
+    values = msgspec.structs.asdict(forecast)
+    values["ground_training_s"] = estimate_ground_training(
+        inputs.scenario, inputs.world, inputs.label_counts, read_profile(directory)
+    )
+    write_json(directory.forecast, values)

@@ -1,0 +1,86 @@
+"""Before format version 8, etcd held a run's log under the run's name. This moves it to its id."""
+
+import contextlib
+from urllib.parse import quote
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.checker.run_files import read_log_head
+from orbital_rebalancer.records.log import Genesis, decode_log_record
+from orbital_rebalancer.runs.identity import RunIdentity, read_identity, write_identity
+from orbital_rebalancer.runs.log_guard import build_violation
+from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
+from orbital_rebalancer.runtime.history_handover import delete_handovers, list_handovers
+from orbital_rebalancer.runtime.tensor_replication import open_handover_log
+from orbital_rebalancer.storage.commit_log import LogCorruptError
+
+_ARCHIVED_PREFIX = "/orbital-rebalancer/archived/"
+
+
+def convert_etcd_keys(log: StoppedLog) -> None:
+    """Give run.json its log_id. All hosts may do this at once, and repeat it after a crash.
+
+    A host that cannot know its run_id keeps none, and adopts the one that another host finds.
+    """
+    identity = read_identity(log.directory)
+    if identity.log_id or not log.is_on_etcd:
+        return
+    with enter_stage("Moving the commit log to its run id in etcd"):
+        run_id = log.query_log(lambda _: _move_logs(log, identity), str)
+    write_identity(log.directory, replace(identity, run_id=run_id, log_id=run_id))
+    sync_path(log.directory.root)
+
+
+def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
+    """Return the run_id."""
+    from orbital_rebalancer.storage.run_registry import restore_run
+
+    old = log.select_log(run_name := identity.options.run_name)
+    with contextlib.closing(old.open_etcd_log()) as old_log:
+        try:
+            run_id = old_log.read_first_leader_id()
+            if not old_log.get_length() or identity.run_id not in ("", run_id):
+                _refuse_outdated_copy(log, identity)
+                return identity.run_id
+            genesis = decode_log_record(old_log.read_entry(0).payload)
+            if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
+                return identity.run_id
+            _copy_handovers(old, new := log.select_log(run_id))
+            with contextlib.closing(new.open_etcd_log()) as new_log:
+                restore_run(new_log, run_name, old_log)
+        except LogCorruptError:
+            if old_log.get_length():  # Otherwise another host has moved it meanwhile.
+                raise
+            return identity.run_id
+        old_log.delete_log()
+    delete_handovers(old.deployment, log.scenario)
+    return run_id
+
+
+def _copy_handovers(old: StoppedLog, new: StoppedLog) -> None:
+    for name in list_handovers(old.deployment):
+        with (
+            contextlib.closing(open_handover_log(old.deployment, old.scenario, name)) as source,
+            contextlib.closing(open_handover_log(new.deployment, new.scenario, name)) as target,
+        ):
+            if source.get_length():
+                target.restore_log(source, b"")
+
+
+def _refuse_outdated_copy(log: StoppedLog, identity: RunIdentity) -> None:
+    """Format version 7 recorded the length at which each job of several hosts finished."""
+    from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
+
+    if log.host_count == 1 or identity.options.host_index or not identity.run_id:
+        return
+    key = f"{_ARCHIVED_PREFIX}{quote(identity.options.run_name, safe='')}/{identity.run_id}"
+    endpoints, credentials = log.scenario.cluster.etcd_endpoints, log.deployment.credentials
+    with contextlib.closing(EtcdClient(endpoints, credentials, SNAPSHOT_TIMEOUT_S)) as client:
+        markers = client.call("Range", rpc.RangeRequest(key=key.encode())).kvs
+    if markers and (length := read_log_head(log.directory).length) < int(markers[0].value):
+        raise build_violation(
+            f"{log.directory.commit_log} has {length} entries, but the job finished with "
+            f"{int(markers[0].value)} in another directory of host 0"
+        )

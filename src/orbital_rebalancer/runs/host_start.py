@@ -1,0 +1,359 @@
+"""Executes the steps that decide_start returns for one host."""
+
+import contextlib
+import dataclasses
+import secrets
+import time
+from typing import TYPE_CHECKING, Any
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.errors import InfeasibleError, InputError, LimitsChangedError
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.protocol.start_decision import decide_start
+from orbital_rebalancer.protocol.start_state import (
+    Adopt,
+    Command,
+    Decision,
+    Exit,
+    LogState,
+    Position,
+    Refuse,
+    Reopen,
+    SetLimits,
+    Wait,
+)
+from orbital_rebalancer.records.facts import Limits, StoppingLimits
+from orbital_rebalancer.records.log import Continuation, get_stopping_limits, replace_limits
+from orbital_rebalancer.runs.cluster_run import ProgressCallback, run_cluster
+from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
+from orbital_rebalancer.runs.finishing import (
+    hand_over_after_restart,
+    publish_host_summary,
+    write_summary,
+)
+from orbital_rebalancer.runs.host_directory import (
+    discard_unstarted_state,
+    remove_summary,
+    remove_unstarted_run,
+    store_settings,
+)
+from orbital_rebalancer.runs.identity import RunIdentity
+from orbital_rebalancer.runs.job_setup import PreparedJob, apply_limits
+from orbital_rebalancer.runs.log_guard import build_violation, verify_finished_run
+from orbital_rebalancer.runs.outputs import read_json, require_writable_stores
+from orbital_rebalancer.runs.results import restore_deleted_models
+from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
+from orbital_rebalancer.runs.stopped_log import (
+    POLL_INTERVAL_S,
+    REOPENING_TIMEOUT_FACTOR,
+    StoppedLog,
+)
+from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
+from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
+from orbital_rebalancer.runtime.topology import ClusterTopology
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+RUN_ID_BYTES = 16
+
+
+def read_published_summary(log: StoppedLog, job_id: str) -> dict[str, Any]:
+    """Return the summary of an earlier command, unless the log has rolled back since."""
+    verify_finished_run(log.directory, job_id)
+    if log.deployment.host_index == 0:
+        restore_deleted_models(log.directory)
+    return read_json(log.directory.summary)
+
+
+class HostStart:
+    """One command of one host, which holds the lock of its directory."""
+
+    _position: Position
+    _state: LogState
+    """Both are those of the last decision."""
+
+    def __init__(
+        self,
+        prepared: PreparedJob,
+        identity: RunIdentity,
+        log: StoppedLog,
+        command: Command,
+        reader: StartReader,
+    ) -> None:
+        """identity is the content of run.json, or prepared.identity in a new directory."""
+        self._prepared, self._identity, self._log = prepared, identity, log
+        self._command, self._reader = command, reader
+        self._directory = log.directory
+        self._provisioning_wall_s: float | None = None
+        """None until this command has run the host's processes to the end of the job."""
+        self._summary: dict[str, Any] | None = None
+        self._wait_stage = contextlib.ExitStack()
+        self._wait_key: object = None
+        self._wait_start_s = 0.0
+        self._expired_wait: Wait | None = None
+        self._has_published_gauges = False
+
+    def decide_step(self) -> Decision:
+        if self._expired_wait is not None:
+            return self._expired_wait.fallback
+        self._position, self._state = self._reader.read_state(
+            self._log, self._identity, self._command
+        )
+        self._has_published_gauges &= self._state.storage == "stored"
+        step = decide_start(self._position, self._state, self._command)
+        if not isinstance(step, Wait | Reopen | SetLimits):
+            self._wait_stage.close()
+            self._wait_key = None
+        return step
+
+    def create_run(self) -> None:
+        """If another host creates a run first, the next decision adopts that one."""
+
+        def register_run(log: "EtcdLog") -> bool:
+            from orbital_rebalancer.storage.run_registry import create_run
+
+            launch_id = compute_launch_id(self._log, self._identity.job_id)
+            return create_run(log, self._log.deployment.run_name, self._state.run_id, launch_id)
+
+        run_id = secrets.token_hex(RUN_ID_BYTES)
+        if not self._log.is_on_etcd or self._log.select_log(run_id).use_log(register_run):
+            self.adopt_run(Adopt(run_id, is_enrolled=True))
+
+    def adopt_run(self, step: Adopt) -> None:
+        if self._identity.run_id not in ("", step.run_id):
+            discard_unstarted_state(self._directory)
+        enrollment_id = None if step.is_enrolled else secrets.token_hex(RUN_ID_BYTES)
+        self._identity = replace(
+            self._identity, run_id=step.run_id, log_id=step.run_id, enrollment_id=enrollment_id
+        )
+        self._log = self._log.select_log(step.run_id)
+        limits = self._state.head.limits if self._state.storage == "stored" else ()
+        if self._position.length:  # Its files are older than run ids, and stay as they are.
+            limits = (self._position.stored_limits,)
+        self._store_job(limits[-1] if limits else get_stopping_limits(self._log.scenario.training))
+
+    def catch_up(self, length: int) -> None:
+        remove_summary(self._directory)
+        self._log.update_mirror(length)
+
+    def fork_log(self) -> None:
+        """The next decision fills the new log from the mirror."""
+        options = self._identity.options
+        if not options.hosts:  # The name of a `run` is random, and stays the original's.
+            options = replace(options, run_name=secrets.token_hex(8))
+        log_id, current = secrets.token_hex(RUN_ID_BYTES), self._prepared.identity
+        self._identity = replace(
+            self._identity,
+            options=options,
+            log_id=log_id,
+            directory=current.directory,
+            machine_hash=current.machine_hash,
+            is_relocated=False,
+        )
+        deployment = dataclasses.replace(self._log.deployment, run_name=options.run_name)
+        self._log = dataclasses.replace(self._log, deployment=deployment).select_log(log_id)
+        self._position = replace(self._position, location="original")
+        self._store_job(self._get_logged_limits(self._position.mirror.limits))
+
+    def restore_log(self) -> None:
+        self._log.restore_from_mirror(self._identity.job_id)
+
+    def change_limits(self, step: Reopen | SetLimits) -> None:
+        """If the log has grown meanwhile, nothing is appended, and the next decision sees why."""
+        log, head = self._log, self._state.head
+        if self._wait_key is None:
+            log.verify_log(self._identity.job_id)
+        if step.limits is not None and not self._verify_limits(step.limits):
+            return
+        # Hosts that were started together would otherwise depose each other.
+        time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
+        records: list[Continuation | Limits] = [Limits(limits=step.limits)] if step.limits else []
+        if isinstance(step, Reopen):
+            if step.polls_satellites and head.outcome != "reached" and self._position.is_published:
+                topology = ClusterTopology(
+                    self._prepared.job.world.satellite_count, 0, log.host_count, 0
+                )
+                require_old_disks(self._prepared.job, self._directory, topology)
+            remove_summary(self._directory)
+            records.insert(
+                0, Continuation(previous_hash=b"", polls_satellites=step.polls_satellites)
+            )
+        if all(
+            log.append_record(record, index) for index, record in enumerate(records, head.length)
+        ):
+            self._command = Command()
+
+    def _verify_limits(self, limits: StoppingLimits) -> bool:
+        """Return False while a gauge is awaited. Raise InputError if limits are infeasible."""
+        self._publish_gauges()
+        world = self._select_job(limits).world
+        previous = self._get_logged_limits(self._state.head.limits)
+        if (satellite := verify_limits(self._log, world, limits, previous)) is None:
+            return True
+        refusal = Refuse(
+            "input",
+            f"training.horizon_s cannot be {limits.horizon_s:g} without the battery gauge of "
+            f"{world.node_names[satellite]}, whose idle load exceeds its income. Run the same "
+            "`resume` on every host within cluster.stall_timeout_s. A replaced host must first run "
+            "under the earlier horizon.",
+        )
+        if satellite in self._log.satellites:
+            raise self.build_error(refusal)
+        self.wait_for_change(Wait("the battery gauges of the other hosts", refusal))
+        return False
+
+    def _publish_gauges(self) -> None:
+        if self._log.host_count == 1:
+            self._log.discard_stale_gauges()
+        elif not self._has_published_gauges:
+            publish_gauges(self._log)
+            self._has_published_gauges = True
+
+    def join_job(self, limits: StoppingLimits, on_progress: ProgressCallback) -> None:
+        """Run this host's processes until the job has finished, or the log has other limits."""
+        require_writable_stores(self._directory.satellites)
+        self._log.verify_log(self._identity.job_id)
+        self._command = Command()
+        remove_summary(self._directory)
+        self._store_job(limits)
+        is_fresh = self._state.storage == "new"
+        if not is_fresh:
+            self._log.discard_stale_gauges()
+            if self._log.is_on_etcd:
+                self._log.use_log(self._announce_start)
+        try:
+            self._provisioning_wall_s = run_cluster(
+                self._prepared, self._log, is_fresh, on_progress
+            )
+        except LimitsChangedError:
+            return
+        if host_index := self._log.deployment.host_index:
+            self._summary = publish_host_summary(self._directory, host_index)
+
+    def _announce_start(self, log: "EtcdLog") -> None:
+        from orbital_rebalancer.storage.run_registry import assign_name
+
+        assign_name(log, self._log.deployment.run_name)
+        if self._log.host_count > 1:
+            withdraw_gauges(log, self._log.deployment.host_index)
+            head = self._state.head
+            write_position(self._directory, SeenEntry(head.length, head.head_hash))
+
+    def end_job(self, limits: StoppingLimits) -> None:
+        self._log.verify_log(self._identity.job_id)
+        self._store_job(limits)
+        self._log.finish_job("stopped", "finished early on request")
+        self._command = Command("finish")
+
+    def publish_summary(self, limits: StoppingLimits, on_progress: ProgressCallback) -> None:
+        log, has_run = self._log, self._provisioning_wall_s is not None
+        if log.deployment.host_index > 0:
+            self.hand_over(limits, includes_tensors=self._command.kind == "finish")
+            return
+        if not has_run:
+            log.verify_log(self._identity.job_id)
+        if not has_run or limits != get_stopping_limits(log.scenario.training):
+            self._store_job(limits)
+        if self._command.kind == "finish":
+            log.record_start()  # The last launcher may have died before HostStopped.
+        elif not has_run:  # The launcher fetches the histories of the hosts that still run.
+            run_cluster(self._prepared, self._log, False, on_progress)
+        self._command = Command()
+        job, provisioning_wall_s = self._prepared.job, self._provisioning_wall_s or 0.0
+        self._summary = write_summary(job, self._log, provisioning_wall_s)
+        self._reader.forget_damaged_stores()
+        if self._position.location == "original":  # Otherwise the original may need them.
+            self._log.delete_handovers()
+
+    def hand_over(self, limits: StoppingLimits, includes_tensors: bool = True) -> dict[str, Any]:
+        """Host 0 may have missed the last versions, and with --finish runs no launcher."""
+        self._log.verify_log(self._identity.job_id)
+        job = self._store_job(limits)
+        if self._state.storage == "stored":
+            if includes_tensors:
+                self._log.hand_over_tensors()
+            hand_over_after_restart(job, self._log)
+        self._summary = publish_host_summary(self._directory, self._log.deployment.host_index)
+        return self._summary
+
+    def wait_for_change(self, step: Wait) -> None:
+        """Sleep for one poll. The timeout restarts whenever host 0 changes the log's state."""
+        state, settings = self._state, self._log.scenario.cluster
+        is_member = self._position.is_enrolled and self._position.length > 0
+        if is_member and self._command.limits and state.storage == "stored":
+            self._publish_gauges()
+        key = step, state.storage, state.head.outcome, state.restored_entry_count
+        if key != self._wait_key:
+            self._wait_stage.close()
+            self._wait_stage.enter_context(enter_stage(f"Waiting for {step.subject}"))
+            self._wait_key, self._wait_start_s = key, time.monotonic()
+        timeout_s = settings.stall_timeout_s
+        if step.is_brief:
+            timeout_s = min(timeout_s, REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s)
+        if time.monotonic() - self._wait_start_s > timeout_s:
+            self._expired_wait = step
+        time.sleep(POLL_INTERVAL_S)
+
+    def read_summary(self, step: Exit) -> dict[str, Any]:
+        summary = self._summary or read_published_summary(self._log, self._identity.job_id)
+        if step.deletes_log and self._log.is_on_etcd:
+            with contextlib.suppress(InfeasibleError):  # The next command repeats the deletion.
+                self._log.delete_from_etcd(self._position.mirror)
+        return summary
+
+    def build_error(self, refusal: Refuse) -> Exception:
+        if refusal.kind == "violation":
+            return build_violation(refusal.reason)
+        subject = str(self._directory.root)
+        if self._log.deployment.hosts:
+            subject += f" (run name {self._log.deployment.run_name!r})"
+        error_type = InputError if refusal.kind == "input" else InfeasibleError
+        return error_type(f"{subject}: {refusal.reason}")
+
+    def undo_refused_start(self, was_empty: bool) -> None:
+        """Remove what this command has created in preparation: a directory, or a restored log."""
+        self._command, self._expired_wait = Command(), None
+        with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.
+            step = self.decide_step()
+            if isinstance(step, Exit) and step.deletes_log and self._log.is_on_etcd:
+                self._log.delete_from_etcd(self._position.mirror)
+            has_tiles = any(self._directory.satellites.glob("*/segment-*"))
+            is_own_run = (
+                self._state.storage == "stored" and self._state.run_id == self._identity.run_id
+            )
+            if was_empty and not (has_tiles and (is_own_run or self._position.length)):
+                remove_unstarted_run(self._directory)
+
+    def close(self) -> None:
+        self._wait_stage.close()
+
+    def _get_logged_limits(self, limits: tuple[StoppingLimits, ...]) -> StoppingLimits:
+        return limits[-1] if limits else self._position.stored_limits
+
+    def _select_job(self, limits: StoppingLimits) -> Job:
+        """Return the job of this run under limits, which the later steps then use."""
+        if limits != get_stopping_limits(self._log.scenario.training):
+            scenario = replace_limits(self._log.scenario, limits)
+            self._prepared = apply_limits(self._prepared, scenario, self._directory)
+            self._log = dataclasses.replace(self._log, scenario=scenario)
+        if self._prepared.job.run_id != self._identity.run_id:
+            job = dataclasses.replace(self._prepared.job, run_id=self._identity.run_id)
+            self._prepared = dataclasses.replace(self._prepared, job=job)
+        return self._prepared.job
+
+    def _store_job(self, limits: StoppingLimits) -> Job:
+        """Like _select_job, and update the directory's copies of the settings."""
+        job, stored = self._select_job(limits), self._identity
+        self._identity = replace(
+            self._prepared.identity,
+            options=stored.options,
+            run_id=stored.run_id,
+            log_id=stored.log_id,
+            enrollment_id=stored.enrollment_id,
+            is_relocated=self._position.location != "original",
+        )
+        store_settings(self._directory, self._identity, self._prepared)
+        return job

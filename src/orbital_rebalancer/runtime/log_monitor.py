@@ -1,0 +1,78 @@
+"""Follows the log for the launcher of one of several hosts, which may hear from no leader."""
+
+import contextlib
+import time
+from typing import TYPE_CHECKING, cast
+
+from orbital_rebalancer.records.log_head import hash_payload
+from orbital_rebalancer.runtime.election import (
+    RESTART_GRACE_FACTOR,
+    has_job_finished,
+    require_logged_limits,
+)
+from orbital_rebalancer.runtime.enrollment import grant_enrollments
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.mirror import MirroredLog
+from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
+from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+POLL_INTERVAL_S = 0.5
+
+
+class _LogMonitor:
+    def __init__(self, host: Host, log: "EtcdLog") -> None:
+        self._host, self._log = host, log
+        self._mirror = MirroredLog(log, host.directory, is_only_host=False)
+        self._checked_term = 0
+        """The last term whose first entry has been read."""
+
+    def follow_log(self) -> None:
+        """Raise LimitsChangedError if the log has other limits than the launcher."""
+        log, term = self._log, self._log.get_leadership().term
+        if not (length := log.get_length()):
+            return
+        if term != self._checked_term:
+            last_term = log.read_entry(length - 1).term
+            require_logged_limits(log, self._host.job.scenario.training)
+            self._checked_term = last_term
+        grant_enrollments(log)
+        # Until an attempt has begun here, the history has no gap for what a backup has missed.
+        if self._host.topology.host_index == 0 and self._host.counters.leader_endpoint[0]:
+            self._mirror.update_mirror()
+
+    def record_position(self) -> None:
+        if length := self._log.get_length():
+            head_hash = hash_payload(self._log.read_entry(length - 1).payload)
+            write_position(self._host.directory, SeenEntry(length, head_hash))
+
+
+def monitor_log(host: Host) -> None:
+    """Return once the job has finished, and its leader has had time to tell the launchers.
+
+    A host that was partitioned until then finds no launcher that could tell it.
+    """
+    scenario = host.job.scenario
+    interval_s = RESTART_GRACE_FACTOR * scenario.cluster.failure_timeout_s
+    log = cast("EtcdLog", host.deployment.open_log(scenario, host.directory.commit_log))
+    with contextlib.closing(log):
+        monitor, had_finished = _LogMonitor(host, log), False
+        inspection_s = time.monotonic() + interval_s
+        while True:
+            time.sleep(min(POLL_INTERVAL_S, interval_s))
+            with contextlib.suppress(LogUnavailableError):
+                try:
+                    monitor.follow_log()
+                    if time.monotonic() < inspection_s:
+                        continue
+                    monitor.record_position()
+                    has_finished = log.is_archived() or has_job_finished(log)
+                except LogCorruptError:
+                    if not log.is_archived():  # Otherwise host 0 has deleted it meanwhile.
+                        raise
+                    continue
+                if has_finished and had_finished:
+                    return
+                had_finished, inspection_s = has_finished, time.monotonic() + interval_s
