@@ -18,6 +18,8 @@ from orbital_rebalancer.records.store import (
 )
 from orbital_rebalancer.storage.disk import Disk
 
+SCRUB_WINDOW_BYTES = 2**16
+"""The journal grows with every round, and the heap would keep a buffer of its whole size."""
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
@@ -63,19 +65,27 @@ class Journal:
         self._synced_size = self._size
         return records
 
-    def _read_frames(self, byte_count: int) -> bytes:
+    def _read_frames(self, byte_count: int, position: int = 0) -> bytes:
         """An unreadable sector hides only the frames that it touches."""
         data = bytearray(byte_count)
         read = partial(self._disk.read_into, JOURNAL_NAME)
-        self.needs_rewrite |= read_sectors(read, 0, memoryview(data)).has_errors
+        self.needs_rewrite |= read_sectors(read, position, memoryview(data)).has_errors
         return bytes(data)
 
     def detect_new_damage(self) -> None:
         """Read the synced frames again, and set needs_rewrite if one has become invalid."""
-        if self._synced_size:
-            frames = find_frames(self._read_frames(self._synced_size))
-            valid_byte_count = sum(stop - first for first, stop in frames)
-            self.needs_rewrite |= self._synced_size - valid_byte_count > self._damaged_byte_count
+        position, valid_byte_count, window_bytes = 0, 0, SCRUB_WINDOW_BYTES
+        while remaining_count := self._synced_size - position:
+            data = self._read_frames(min(window_bytes, remaining_count), position)
+            frames = list(find_frames(data))
+            valid_byte_count += sum(stop - first for first, stop in frames)
+            if len(data) == remaining_count:
+                break
+            if frames:  # The window's end may have cut the next frame.
+                position += frames[-1][1]
+            else:
+                window_bytes *= 2
+        self.needs_rewrite |= self._synced_size - valid_byte_count > self._damaged_byte_count
 
     def rewrite(self, *records: JournalRecord) -> None:
         """Atomically replace the journal with records. After an OSError, needs_rewrite is set."""
