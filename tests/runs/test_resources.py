@@ -66,6 +66,24 @@ def test_disk_estimate_is_just_above_the_size_of_the_run(tmp_path, policy):
     assert 1 <= estimated_bytes / sum(sizes.values()) <= 1.5
 
 
+@pytest.mark.parametrize(
+    ("plane_count", "plane_size", "round_count", "measured_mib"),
+    [(4, 6, 223, 440), (4, 6, 1049, 471), (8, 10, 2, 775), (8, 10, 239, 1045)],
+)
+def test_memory_estimate_covers_the_measured_peaks_of_long_jobs(
+    plane_count, plane_size, round_count, measured_mib
+):
+    """The measurements are those of journal/bug-memory-of-long-jobs.md."""
+    settings = {
+        "constellation.planes": plane_count,
+        "constellation.satellites_per_plane": plane_size,
+        "data.tiles_per_satellite": 200,
+    }
+    inputs = load_inputs(load_scenario(None, settings))
+    estimated_bytes = estimates.estimate_memory_bytes(inputs, estimates.Workload(round_count, 0))
+    assert 1 <= estimated_bytes / (measured_mib * 2**20) <= 1.3
+
+
 def test_memory_estimate_omits_the_tensors_that_ordered_training_frees(monkeypatch):
     inputs, workload = load_inputs(load_scenario()), estimates.Workload(1, 0, ("shampoo",))
     monkeypatch.setattr(estimates, "count_model_workers", lambda model: 1)

@@ -14,7 +14,7 @@ RECORD_BYTE_COUNTS = [1000] * 2000 + [100_000] + [1000] * 2000
 @pytest.fixture
 def journal(tmp_path):
     disk = DirectoryDisk(tmp_path)
-    disk.open()
+    disk.open_directory()
     journal = Journal(disk)
     records = [Account(1, 1, bytes(count), 0.0, 0.0, {}) for count in RECORD_BYTE_COUNTS]
     journal.append(*records, must_sync=True)

@@ -27,6 +27,13 @@ from orbital_rebalancer.training.server_state import initialize_state
 
 BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES = 8 * 2**20
+SATELLITE_COPIED_BYTES = 9 * 2**19
+"""The pages of the launcher's heap that a forked satellite copies in the course of a job."""
+COPY_DECAY_ROUND_COUNT = 120
+"""After this many rounds, a share of 1/e of those pages is still shared."""
+MEMORY_BYTES_PER_ROUND = 24_000
+"""In the coordinator, and in the satellites that lead or have led."""
+MEMORY_BYTES_PER_SATELLITE_ROUND = 600
 TORCH_LIBRARY_BYTES = 200 * 2**20
 NETWORK_BYTES_PER_PARAMETER = 64
 TENSOR_COPY_COUNT = 3
@@ -118,10 +125,20 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
 
 def estimate_memory_bytes(inputs: Inputs, workload: Workload, host_count: int = 1) -> int:
     """Return the peak of the summed PSS of the run's processes."""
-    return max(
+    initial_bytes = max(
         _estimate_recipe_memory_bytes(inputs, recipe, host_count)
         for recipe in _list_used_recipes(inputs, workload)
     )
+    return initial_bytes + _estimate_growth_bytes(
+        inputs.world.satellite_count, workload.round_count
+    )
+
+
+def _estimate_growth_bytes(satellite_count: int, round_count: float) -> int:
+    """Return what round_count rounds add to the memory (journal/bug-memory-of-long-jobs.md)."""
+    copied_bytes = SATELLITE_COPIED_BYTES * (1 - math.exp(-round_count / COPY_DECAY_ROUND_COUNT))
+    round_bytes = MEMORY_BYTES_PER_ROUND + satellite_count * MEMORY_BYTES_PER_SATELLITE_ROUND
+    return math.ceil(satellite_count * copied_bytes + round_count * round_bytes)
 
 
 def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
