@@ -9,13 +9,14 @@ from orbital_rebalancer.scenario import loader
 SPLIT_MESH = Path(loader.__file__).with_name("builtin.toml"), "--variant", "split_mesh"
 
 
-def test_a_partial_move_beats_none_full_and_ground_training(tmp_path):
+def test_a_partial_move_learns_every_class_and_beats_none_full_and_ground_training(tmp_path):
     planned, none, full = (
         run_json_command(
             "run", *SPLIT_MESH, "--policy", name, "--check", "--output", tmp_path / name
         )
         for name in ("planned", "none", "full")
     )
+    assert planned["min_class_recall"] > 0.5
     assert 0 < planned["moved_tile_count"] < full["moved_tile_count"]
     assert planned["mission_time_s"] < full["mission_time_s"] < none["mission_time_s"]
     assert planned["mission_time_s"] < run_json_command("plan", *SPLIT_MESH)["ground_training_s"]
