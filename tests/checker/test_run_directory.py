@@ -225,7 +225,8 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
         shutil.rmtree(directory.get_satellite_directory(satellite))
     summary = json.loads(directory.summary.read_text())
     current_summary = summarize_log(LogReader(directory)).build_summary()  # with that inventory
-    keys = "missing_tile_counts", "recoverable_tile_count", "unscheduled_fault_count"
+    keys = "missing_tile_counts", "lost_tile_count", "recoverable_tile_count"
+    keys += ("unscheduled_fault_count",)
     summary |= {key: current_summary[key] for key in keys}
     directory.summary.write_text(json.dumps(summary))
     result = check_run(directory.root)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from xml.etree import ElementTree
 
 import numpy as np
@@ -80,6 +81,15 @@ def test_the_run_has_every_kind_of_cost_and_passes_the_check(directory, summary)
         keys += ["restored_tile_count"]
     assert [key for key in keys if not summary[key]] == []
     assert orbital.check(directory).violations == []
+
+
+def test_the_check_refuses_a_summary_whose_parts_do_not_add_up(directory, summary, tmp_path):
+    keys = "recovery_s", "move_energy_wh", "returned_tile_count"
+    copy = shutil.copytree(directory, tmp_path / "run")
+    edited = summary | {key: summary[key] + 1 for key in keys}
+    (copy / "summary.json").write_text(json.dumps(edited))
+    messages = [violation["message"] for violation in orbital.check(copy).violations]
+    assert [key in message for key, message in zip(keys, messages, strict=True)] == [True] * 3
 
 
 def test_lost_tiles_are_returned_restored_or_missing(directory, summary, read_table):

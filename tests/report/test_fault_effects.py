@@ -28,13 +28,16 @@ def build_epoch(end_s, missed=(0, 0), recovery_s=0, silent=(0, 0), lost_counts=(
     )
 
 
-def list_effects(epochs, faults, later_counts=(0, 0), uncommitted_epochs=()):
+def list_effects(epochs, faults, later_counts=(0, 0), uncommitted_epochs=(), poll_s=0):
     """faults holds (kind, targets, time_s, duration_s). All lost tiles are restored."""
     lost_counts = sum((epoch.lost_tile_counts for epoch in epochs), np.array(later_counts))
     has_losses = bool(lost_counts.any())
     run = replace(
         RunData(**dict.fromkeys(RunData.__dataclass_fields__)),
-        summary={"restored_tile_count": lost_counts.sum(), "restoration_s": 30 * has_losses},
+        summary={
+            "restored_tile_count": lost_counts.sum(),
+            "restoration_s": 30 * has_losses + poll_s,
+        },
         restoration_wh=6 * has_losses,
         epochs=epochs,
         uncommitted_epochs=uncommitted_epochs,
@@ -112,3 +115,7 @@ def test_costs_that_no_scheduled_fault_explains_have_their_own_row():
     scheduled, other = list_effects(epochs, [("crash", (1,), 25, 1)])
     assert scheduled.added_s == 0
     assert (other.kind, other.added_s, other.missed_update_count) == ("unattributed", 4, 1)
+
+
+def test_a_poll_after_the_target_is_no_fault():
+    assert list_effects([build_epoch(10)], [], poll_s=30) == []

@@ -30,6 +30,7 @@ from orbital_rebalancer.checker.rollback import (
 from orbital_rebalancer.checker.stated_losses import check_stated_losses
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import MarginRules, check_summary
+from orbital_rebalancer.checker.summary_parts import check_summary_parts
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
@@ -176,6 +177,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         debits = debits._replace(bundle_loads=bundle_loads)
         check_summary(summary, log, history, scenario, world, debits, margins, findings)
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
+        check_summary_parts(summary, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
         _check_published_models(directory, log, summary.get("model_version"), findings)

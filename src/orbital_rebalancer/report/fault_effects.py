@@ -1,6 +1,6 @@
 """Divides the costs in a run's summary among its scheduled faults.
 
-Invariant: every cost goes to some row, so each column of costs sums to its key of the summary.
+Invariant: in a run with faults, each column of costs sums to its key of the summary.
 A cost goes in equal shares to its most specific causes, such as the faults that hit the satellite
 that bore it.
 """
@@ -192,7 +192,7 @@ def _add_tile_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -
     weights = table.columns[weight_name]
     if weights.any():
         table.add_shares(weights / weights.sum(), **costs)
-    else:  # The epochs after the target only polled the satellites.
+    elif run.faults:  # The epochs after the target only polled, as they also do without faults.
         table.add_costs(coverage.is_affecting[:, -1], **costs)
 
 
