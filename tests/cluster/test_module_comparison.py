@@ -1,17 +1,11 @@
-"""Hosts compare the modules that no import statement names."""
+"""Hosts compare the user's code, files and libraries before the job executes them."""
 
 import json
-import shutil
-import time
 
-import psutil
 import pytest
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT
-from etcd_support import SECRET
-from runs.test_indirect_imports import ALGORITHM, LATE_IMPORT
-
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from runs.test_indirect_imports import ALGORITHM, LATE_IMPORT, UNTRIED_IMPORT
 
 SETTINGS = {"training.algorithm": "entry:algorithm", "training.horizon_s": 50}
 PATH_DERIVED_NAME = """
@@ -23,44 +17,7 @@ spec.loader.exec_module(sys.modules[spec.name])
 """
 IMPORT_STATEMENT = 'importlib.import_module("library." + "optimizer")'
 LATE_IMPORT_BY_NAME = LATE_IMPORT.replace('"library." + "optimizer"', '"late_" + "module"')
-GATED_LOADER = f"""
-def load_module():
-    if "/code-1/" not in __file__:  # The other hosts are a majority that can leave this one out.
-        return
-    open(__file__ + ".waiting", "w").close()
-    while not os.path.exists(os.path.dirname(__file__) + "/../released"):
-        pass  # A satellite that sleeps would count as hung.
-    {IMPORT_STATEMENT}
-"""
-DISCONNECTED_COMPARISON = """
-from orbital_rebalancer.runs import module_comparison
-
-def raise_unavailable(*arguments):
-    raise module_comparison.LogUnavailableError("no route")
-
-if "/code-1/" in __file__:
-    module_comparison._register_module = raise_unavailable
-"""
-EDITING_LOADER = """
-import contextlib, runpy
-
-def load_and_edit_module():
-    runpy.run_path(path := os.path.dirname(__file__) + "/constants.py")
-    with contextlib.suppress(FileNotFoundError):
-        os.replace(path + ".new", path)
-    runpy.run_path(path)
-"""
-DELAYED_COMPARISON = """
-import os
-from orbital_rebalancer.runs import module_comparison
-
-def register_after_release(*arguments, register_module=module_comparison._register_module):
-    is_released = os.path.exists(os.path.dirname(__file__) + "/../released")
-    return is_released and register_module(*arguments)
-
-if "/code-2/" in __file__:
-    module_comparison._register_module = register_after_release
-"""
+RUN_PATH = '__import__("runpy").run_path(os.environ["PYTHONPATH"].split(":")[1] + "/late.py")'
 
 
 def write_project(directory, scale, source=LATE_IMPORT):
@@ -80,19 +37,36 @@ def wait_for_exit_statuses(launchers):
     return [launcher.process.returncode for launcher in launchers]
 
 
-def test_hosts_compare_a_module_that_only_the_job_imports(start_host, tmp_path):
-    directories = [tmp_path / f"code-{index}" for index in range(HOST_COUNT)]
-    settings = SETTINGS | {"cluster.stall_timeout_s": 30}
+def test_hosts_refuse_different_modules_that_only_a_fork_imports(start_host, tmp_path):
     launchers = [
-        start_host(index, settings, write_project(directory, index))
-        for index, directory in enumerate(directories)
+        start_host(index, SETTINGS, write_project(tmp_path / f"code-{index}", index))
+        for index in range(2)
     ]
-    assert sorted(wait_for_exit_statuses(launchers)) == [2, 2, 3]
-    assert len(list(tmp_path.glob("code-*/library/*.used"))) == 1
-    for launcher, directory in zip(launchers, directories, strict=True):
-        if not (directory / "library/optimizer.py.used").exists():
-            assert launcher.process.returncode == 2
-            assert f"{directory}/library/optimizer.py differs" in launcher.read_stderr()
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
+    assert not any(tmp_path.glob("host-*/progress.json"))
+
+
+def test_no_host_executes_a_module_that_the_hosts_have_not_compared(start_host, tmp_path):
+    launchers = [
+        start_host(
+            index, SETTINGS, write_project(tmp_path / f"code-{index}", index, UNTRIED_IMPORT)
+        )
+        for index in range(HOST_COUNT)
+    ]
+    wait_until(lambda: sum(launcher.process.poll() == 2 for launcher in launchers) >= 2)
+    assert not any(tmp_path.glob("code-*/library/*.used"))
+    assert sum("List it in input_files" in launcher.read_stderr() for launcher in launchers) >= 2
+
+
+def test_hosts_execute_a_declared_module(start_host, tmp_path):
+    launchers = []
+    for index in range(HOST_COUNT):
+        environment = write_project(directory := tmp_path / f"code-{index}", 1, UNTRIED_IMPORT)
+        settings = SETTINGS | {"input_files": json.dumps([str(directory / "library/optimizer.py")])}
+        launchers.append(start_host(index, settings, environment))
+    assert wait_for_exit_statuses(launchers) == [3, 0, 0]
+    assert len(list(tmp_path.glob("code-*/library/*.used"))) == HOST_COUNT
 
 
 def test_hosts_accept_equal_modules_in_different_directories(start_host, tmp_path):
@@ -103,58 +77,6 @@ def test_hosts_accept_equal_modules_in_different_directories(start_host, tmp_pat
     ]
     assert wait_for_exit_statuses(launchers)[1:] == [0] * (HOST_COUNT - 1)
     assert len(list(tmp_path.glob("code-*/library/*.used"))) == HOST_COUNT
-
-
-def test_etcd_pause_during_a_late_import_is_no_fault(start_host, tmp_path):
-    source = LATE_IMPORT.replace(IMPORT_STATEMENT, "load_module()") + GATED_LOADER
-    with run_local_etcd(tmp_path / "etcd", SECRET) as cluster:
-        settings = SETTINGS | {
-            "cluster.etcd_endpoints": json.dumps(list(cluster.endpoints)),
-            "cluster.failure_timeout_s": (failure_timeout_s := 3),
-        }
-        launchers = [
-            start_host(index, settings, write_project(tmp_path / f"code-{index}", 1, source))
-            for index in range(HOST_COUNT)
-        ]
-        wait_until(lambda: any(tmp_path.glob("code-*/*.waiting")))
-        processes = [psutil.Process(supervisor.pid) for supervisor in cluster.supervisors.values()]
-        processes += [child for process in processes for child in process.children()]
-        for process in processes:
-            process.suspend()
-        (tmp_path / "released").touch()
-        wait_until(lambda: any(tmp_path.glob("host-*/modules/*.pending")))
-        time.sleep(4 * failure_timeout_s)  # the duration of the fault
-        for process in reversed(processes):
-            process.resume()
-        assert wait_for_exit_statuses(launchers) == [3, 0, 0]
-    shutil.rmtree(tmp_path / "etcd")
-    summary = json.loads((launchers[0].directory / "summary.json").read_text())
-    assert summary["unscheduled_fault_count"] == summary["amendment_count"] == 0
-    assert summary["round_count"] > 0
-
-
-def test_host_that_alone_gets_no_approval_is_left_out(start_host, tmp_path):
-    source = LATE_IMPORT + DISCONNECTED_COMPARISON
-    launchers = [
-        start_host(index, SETTINGS, write_project(tmp_path / f"code-{index}", 1, source))
-        for index in range(HOST_COUNT)
-    ]
-    assert wait_for_exit_statuses(launchers) == [3, 0, 0]
-    summary = json.loads((launchers[0].directory / "summary.json").read_text())
-    assert summary["unscheduled_fault_count"] > 0
-    assert not (tmp_path / "code-1/library/optimizer.py.used").exists()
-
-
-def test_hosts_refuse_a_late_module_that_is_replaced_during_the_job(start_host, tmp_path):
-    source = LATE_IMPORT.replace(IMPORT_STATEMENT, "load_and_edit_module()") + EDITING_LOADER
-    settings, launchers = SETTINGS | {"cluster.stall_timeout_s": 30}, []
-    for index in range(HOST_COUNT):
-        environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
-        if index == 2:
-            (directory / "constants.py.new").write_text("FLOOR = 6")
-        launchers.append(start_host(index, settings, environment))
-    assert wait_for_exit_statuses(launchers) == [3, 0, 2]
-    assert "constants.py has changed during the job" in launchers[2].read_stderr()
 
 
 def write_settings_modules(directory, names, source):
@@ -174,29 +96,27 @@ def test_handshake_refuses_swapped_module_contents(start_host, tmp_path):
     assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
 
 
-def test_host_that_is_refused_after_the_handshake_accepts_corrected_modules(start_host, tmp_path):
-    def start_host_with_modules(index, names):
-        source = ALGORITHM + "for name in 'ab': __import__(f'package_{name}.settings')"
-        source += DELAYED_COMPARISON
+def test_handshake_refuses_modules_that_are_swapped_between_packages(start_host, tmp_path):
+    source, launchers = ALGORITHM + "for name in 'ab': __import__(f'package_{name}.settings')", []
+    for index, names in enumerate(["ab", "ba"]):
         environment = write_project(directory := tmp_path / f"code-{index}", 1, source)
         for scale, name in enumerate(names):
-            (directory / f"package_{name}").mkdir(exist_ok=True)
+            (directory / f"package_{name}").mkdir()
             (directory / f"package_{name}/settings.py").write_text(f"SCALE = {scale}")
-        return start_host(index, settings, environment, is_gated=True)
+        launchers.append(start_host(index, SETTINGS, environment))
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    assert not any(tmp_path.glob("host-*/progress.json"))
 
-    settings = SETTINGS | {"training.horizon_s": 400}
-    launchers = [start_host_with_modules(*item) for item in enumerate(["ab", "ab", "ba"])]
-    launchers[2].wait_for_middle_epoch()
-    (tmp_path / "released").touch()
-    launchers[2].wait(exit_status=2)
-    assert "settings.py differs from the version" in launchers[2].read_stderr()
-    launchers[2] = replacement = start_host_with_modules(2, "ab")
-    wait_until(
-        lambda: any(replacement.directory.glob("modules/*.json")) or replacement.process.poll()
-    )
-    for launcher in launchers:
-        launcher.release()
-    replacement.wait()
+
+def test_hosts_refuse_different_declared_files(start_host, tmp_path):
+    launchers = []
+    for index in range(2):
+        environment = write_project(directory := tmp_path / f"code-{index}", 1)
+        (path := directory / "settings.json").write_text(str(index))
+        settings = SETTINGS | {"input_files": json.dumps([str(path)])}
+        launchers.append(start_host(index, settings, environment))
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
 
 
 def start_hosts_with_file(start_host, tmp_path, source, relative_path, versions, settings=None):
@@ -216,20 +136,38 @@ def start_hosts_with_file(start_host, tmp_path, source, relative_path, versions,
     return launchers
 
 
-def test_hosts_refuse_different_library_versions(start_host, tmp_path):
-    project = ALGORITHM + "import dependency", "site-packages/dependency.py"
-    launchers = start_hosts_with_file(start_host, tmp_path, *project, ["0", "1"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        ALGORITHM + "import dependency",
+        ALGORITHM + "try: __import__('depend' + 'ency')\nexcept ImportError: pass",
+        UNTRIED_IMPORT.replace(IMPORT_STATEMENT, "import dependency"),
+    ],
+    ids=["statement", "computed_name", "in_function"],
+)
+def test_hosts_refuse_different_library_versions(start_host, tmp_path, source):
+    launchers = start_hosts_with_file(
+        start_host, tmp_path, source, "site-packages/dependency.py", ["0", "1"]
+    )
+    wait_until(lambda: any(tmp_path.glob("host-*/progress.json")) or launchers[1].process.poll())
+    assert not any(tmp_path.glob("host-*/progress.json"))
     assert wait_for_exit_statuses(launchers) == [2, 2]
-    assert "or library versions" in launchers[1].read_stderr()
+    assert "different library versions (dependency 1 and 0)" in launchers[1].read_stderr()
 
 
-def test_hosts_compare_a_late_module_by_its_name(start_host, tmp_path):
-    settings = {"cluster.failure_timeout_s": 1.5, "cluster.stall_timeout_s": 30}
-    project = LATE_IMPORT_BY_NAME, "modules-{index}/late_module.py"
-    launchers = start_hosts_with_file(start_host, tmp_path, *project, ["0", "1", "2"], settings)
-    wait_until(lambda: sum(launcher.process.poll() is not None for launcher in launchers) >= 2)
-    assert sum(launcher.process.poll() == 2 for launcher in launchers) == 2
-    assert sum("late_module.py differs" in launcher.read_stderr() for launcher in launchers) == 2
+@pytest.mark.parametrize(
+    ("source", "relative_path"),
+    [
+        (LATE_IMPORT_BY_NAME, "modules-{index}/late_module.py"),
+        (LATE_IMPORT.replace(IMPORT_STATEMENT, RUN_PATH), "modules-{index}/late.py"),
+    ],
+    ids=["by_name", "by_path"],
+)
+def test_hosts_compare_a_module_whose_paths_differ(start_host, tmp_path, source, relative_path):
+    launchers = start_hosts_with_file(start_host, tmp_path, source, relative_path, ["0", "1"])
+    wait_until(lambda: any(tmp_path.glob("host-*/progress.json")) or launchers[1].process.poll())
+    assert not any(tmp_path.glob("host-*/progress.json"))
+    assert wait_for_exit_statuses(launchers) == [2, 2]
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@ import pytest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.datasets.landcover import list_landcover_notices
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 
@@ -96,6 +97,13 @@ def test_bad_tables_are_refused(build_counts, tmp_path, header, last_row, messag
     (tmp_path / "counts.csv").write_text("\n".join([header, *rows, last_row]))
     with pytest.raises(InputError, match=message):
         build_counts(("A", "B"), label_counts=tmp_path / "counts.csv")
+
+
+def test_further_arrays_of_a_land_cover_grid_are_named(build_scenario, tmp_path):
+    np.savez(path := tmp_path / "grid.npz", percent=[[[100]]], class_names=["a"], latitudes=[0])
+    [notice] = list_landcover_notices(build_scenario(skew="ground_track", landcover=path).data)
+    assert "ignored the arrays latitudes" in notice
+    assert not list_landcover_notices(build_scenario(skew="iid", landcover=path).data)
 
 
 def test_ground_track_reads_the_cell_under_each_satellite(build_scenario, tmp_path, monkeypatch):

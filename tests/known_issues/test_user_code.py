@@ -1,15 +1,12 @@
 """Open bugs in detecting that the user's code has changed or is not deterministic."""
 
-import subprocess
 import sys
 import time
 from types import SimpleNamespace
 
 import pytest
-from cli_runner import COMMAND, run_command
 from known_issues.support import capture_error, guard_setup, mark_known_issue
 from round_support import Fleet
-from runs.test_indirect_imports import ALGORITHM, write_project
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.schema import TrainingSettings
@@ -42,19 +39,3 @@ def test_rare_use_of_a_coarse_clock_is_refused(monkeypatch):
         error = capture_error(InputError, train_model)
         assert error or draws
     assert error
-
-
-@mark_known_issue("a plug-in's data file is indistinguishable from its warm cache")
-def test_resume_refuses_an_edited_data_file(tmp_path):
-    with guard_setup():
-        arguments = write_project(tmp_path, "")
-        (path := tmp_path / "learning_rate.txt").write_text("0.05")
-        (tmp_path / "entry.py").write_text(
-            ALGORITHM.replace("0.05", f"float(open('{path}').read())")
-        )
-        run_command("run", *arguments, exit_status=3)
-        path.write_text("0.01")
-        command = [*COMMAND, "resume", tmp_path / "output", "--set=training.horizon_s=4"]
-        exit_status = subprocess.run(command, capture_output=True, timeout=600).returncode
-        assert exit_status in (2, 3)
-    assert exit_status == 2

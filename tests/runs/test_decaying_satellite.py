@@ -18,4 +18,5 @@ def test_refused_horizon_names_the_satellite_that_decays(tmp_path):
     options = *QUICK_OPTIONS, "--set=training.horizon_s=5", "--output", tmp_path / "run"
     run_command("run", scenario, *options, exit_status=3)
     result = run_command("resume", tmp_path / "run", "--set=training.horizon_s=3e5", exit_status=2)
-    assert "SGP4 cannot propagate LOW to training.horizon_s = 300000" in result.stderr
+    assert "an earlier training.horizon_s than 300000. SGP4 cannot propagate" in result.stderr
+    assert "LOW" in result.stderr

@@ -4,9 +4,9 @@ import subprocess
 
 import pytest
 from cli_runner import COMMAND, TIMEOUT_S, run_command, wait_until
-from runs.test_indirect_imports import LATE_IMPORT, write_project
+from runs.test_indirect_imports import UNTRIED_IMPORT, write_project
 
-ENTRY = LATE_IMPORT.replace('importlib.import_module("library." + "optimizer")', "load_module()")
+ENTRY = UNTRIED_IMPORT.replace('importlib.import_module("library." + "optimizer")', "load_module()")
 ENTRY += """
 import contextlib, pathlib, runpy
 PATH = pathlib.Path(__file__).with_name("constants.py")
@@ -29,30 +29,44 @@ def load_module():
     exec(compile("", str(PATH), "exec"))  # Another satellite may be writing the file.
 """
 STATEMENTS = {
-    "executed_again": ("runpy.run_path(str(PATH))", "runpy.run_path(str(PATH))"),
-    "imported_in_function": ("pass", "import constants"),
+    "executed_again": ("runpy.run_path(str(PATH))", "SCALE = runpy.run_path(str(PATH))['SCALE']"),
+    "imported_in_function": ("pass", "from constants import SCALE"),
 }
 HORIZON_OPTION = "--set=training.horizon_s=8"
 
 
-@pytest.mark.parametrize("kind", STATEMENTS)
-def test_job_stops_before_it_executes_an_edit(tmp_path, kind):
-    arguments, (first_statement, second_statement) = write_project(tmp_path, ""), STATEMENTS[kind]
+def edit_module_during_job(directory, first_statement, second_statement):
+    """Edit constants.py between the two statements. Return the exit status and standard error."""
+    arguments = write_project(directory, "")
     loader = GATED_LOADER.format(first_statement=first_statement, second_statement=second_statement)
-    (tmp_path / "entry.py").write_text(ENTRY + loader)
-    (path := tmp_path / "constants.py").write_text("SCALE = 1")
+    (directory / "entry.py").write_text(ENTRY + loader)
+    (path := directory / "constants.py").write_text("SCALE = 1")
     command = [*COMMAND, "run", *arguments, HORIZON_OPTION]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        wait_until(lambda: (tmp_path / "waiting").exists() or process.poll() is not None)
-        (new_path := tmp_path / "edited").write_text("open(__file__ + '.used', 'w').close()")
+        wait_until(lambda: (directory / "waiting").exists() or process.poll() is not None)
+        (new_path := directory / "edited").write_text("open(__file__ + '.used', 'w').close()")
         new_path.replace(path)
-        (tmp_path / "released").touch()
+        (directory / "released").touch()
         _, stderr = process.communicate(timeout=TIMEOUT_S)
-    assert not (tmp_path / "constants.py.used").exists()
-    assert process.returncode == 2
-    assert f"{path} has changed during the job" in stderr
-    path.write_text("SCALE = 1  # A comment changes no code.")
-    run_command("resume", tmp_path / "output", exit_status=3)
+    assert (directory / "waiting").exists(), stderr
+    assert not (directory / "constants.py.used").exists()
+    return process.returncode, stderr
+
+
+@pytest.mark.parametrize("kind", STATEMENTS)
+def test_job_executes_the_stored_module_after_an_edit(tmp_path, kind):
+    first_statement, expression = STATEMENTS[kind]
+    second_statement = f"{expression}; PATH.with_name(f'scale-{{SCALE}}').touch()"
+    exit_status, stderr = edit_module_during_job(tmp_path, first_statement, second_statement)
+    assert exit_status == 3, stderr
+    assert [path.name for path in tmp_path.glob("scale-*")] == ["scale-1"]
+
+
+def test_job_stops_before_it_first_executes_a_module_that_was_edited(tmp_path):
+    exit_status, stderr = edit_module_during_job(tmp_path, "pass", "runpy.run_path(str(PATH))")
+    assert exit_status == 2
+    assert f"the job loads {tmp_path}/constants.py" in stderr
+    assert "has been written since the run started" in stderr
 
 
 @pytest.mark.parametrize("output_path", ["PATH", "PATH.with_suffix(f'.{os.getpid()}')"])

@@ -1,6 +1,5 @@
 """Which changes of its inputs and modules a stored run accepts, and where it finds them."""
 
-import json
 import shutil
 
 import openpyxl
@@ -8,9 +7,7 @@ import pytest
 from cli_runner import run_command, run_json_command
 from cluster_support import SCENARIO, build_options
 
-from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs import fingerprint
-from orbital_rebalancer.runs.relocation import read_relocated_scenario
 
 HEADER = "time_s,kind,target,duration_s\n"
 ROW = "9000,pause,sat1,5\n"
@@ -92,7 +89,9 @@ def original_project(tmp_path_factory):
     shutil.copy(SCENARIO, project)
     shutil.copy(SCENARIO.with_name("gated_policy.py"), project)
     (project / "user_policy.py").write_text(POLICY)
-    (project / "local_settings.py").write_text("FLOOR = 1\n")
+    (project / "local_settings.py").write_text(
+        "import os\nopen(os.path.dirname(__file__) + '/imported', 'w').close()\n"
+    )
     (project / "faults.csv").write_text(f"{HEADER}# first\n{ROW}")
     policy = read_policy_name(project)
     settings = {"training.horizon_s": 30, "training.target_accuracy": 0.99}
@@ -121,11 +120,12 @@ def extend_run(directory, exit_status):
     return run_json_command(*arguments, exit_status=exit_status)
 
 
-def test_removed_or_added_module_is_refused(project):
-    (project / "local_settings.py").rename(project / "absent_settings.py")
-    message = extend_run(project / "run", 2)["error"]
-    assert "local_settings has been removed" in message
-    assert "absent_settings.py has been added" in message
+def test_removed_module_is_still_imported_and_an_added_one_is_not(project):
+    (project / "local_settings.py").unlink()
+    (project / "absent_settings.py").write_text("raise SystemExit('an added module was imported')")
+    (project / "imported").unlink()
+    assert extend_run(project / "run", 3)["outcome"] == "horizon"
+    assert (project / "imported").exists()
 
 
 def test_run_resumes_after_a_comment_was_edited(project):
@@ -133,19 +133,16 @@ def test_run_resumes_after_a_comment_was_edited(project):
     assert extend_run(project / "run", 3)["outcome"] == "horizon"
 
 
-def test_run_resumes_with_a_stored_hash_that_covers_comments(project):
-    path = project / "run/run.json"
-    identity = json.loads(path.read_text())
-    released_hash = fingerprint.xxh3_128_hexdigest((project / "faults.csv").read_bytes())
-    identity["description"]["input_hashes"]["faults.schedule"] = released_hash
-    path.write_text(json.dumps(identity))
-    assert extend_run(project / "run", 3)["outcome"] == "horizon"
+def test_hash_of_an_older_run_may_cover_comments(tmp_path):
+    (path := tmp_path / "faults.csv").write_text(f"{HEADER}# first\n{ROW}")
+    released_hash = fingerprint.xxh3_128_hexdigest(path.read_bytes())
+    assert fingerprint.has_input_hash("faults.schedule", path, released_hash)
+    path.write_text(f"{HEADER}# first\n{ROW.replace('sat1', 'sat2')}")
+    assert not fingerprint.has_input_hash("faults.schedule", path, released_hash)
 
 
 def test_moved_run_ignores_unrelated_files_with_the_names_of_its_own(original_project, tmp_path):
     directory = shutil.copytree(original_project / "run", tmp_path / "run")
     (tmp_path / "faults.csv").write_text(HEADER + ROW.replace("sat1", "sat2"))
     (tmp_path / "user_policy.py").write_text("raise RuntimeError\n")
-    scenario = read_relocated_scenario(RunDirectory(directory))
-    assert scenario.faults.schedule == str(original_project / "faults.csv")
     assert extend_run(directory, 3)["outcome"] == "horizon"

@@ -71,11 +71,12 @@ def test_moved_run_resumes_after_edits_without_effect(project):
 
 def test_resume_names_only_what_has_changed(project):
     directory = project / "runs/stopped"
-    (project / "faults.csv").write_text(FAULTS + "\n")
     (project / "tables/overrides.csv").write_text(OVERRIDES.replace(",4", ",5"))
     with (project / "gated_policy.py").open("a") as file:
         file.write("\nFLOOR = 1\n")
-    message = run_command("resume", directory, exit_status=2).stderr
+    process = run_command("resume", directory, "--check", "--json")
+    assert get_outcome(json.loads(process.stdout)) == get_outcome(read_reference(project))
+    message = process.stderr
     assert f"{project}/tables/overrides.csv" in message
     assert f"{project}/gated_policy.py" in message
     assert "faults.csv" not in message
@@ -84,7 +85,9 @@ def test_resume_names_only_what_has_changed(project):
 def test_resume_takes_the_new_path_of_an_input_and_no_other_setting(project):
     directory, path = project / "runs/stopped", project / "renamed.csv"
     (project / "faults.csv").rename(path)
-    assert "faults.csv does not exist" in run_command("resume", directory, exit_status=2).stderr
+    (other_path := project / "other.csv").write_text(FAULTS.replace("sat1", "sat2"))
+    process = run_command("resume", directory, f"--set=faults.schedule={other_path}", exit_status=2)
+    assert f"faults.schedule is now {other_path}, whose content differs" in process.stderr
     arguments = ["resume", directory, "--set", f"faults.schedule={path}", "--set"]
     assert "seed cannot change" in run_command(*arguments, "seed=5", exit_status=2).stderr
     message = run_command(*arguments, "training.horizon_s=5", exit_status=2).stderr

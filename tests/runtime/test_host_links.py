@@ -7,7 +7,7 @@ import pytest
 
 from orbital_rebalancer.protocol.messages import NodeDown, Tag
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.control import HostStatus
+from orbital_rebalancer.runtime.control import CompareLibraries, HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.topology import ClusterTopology
 from orbital_rebalancer.scenario.schema import Scenario
@@ -36,6 +36,7 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
         topology = ClusterTopology(6, 1, 3, 0)
         servers = [start_launcher(index) for index in range(3)]
         host = mock.Mock(topology=topology, **{"job.scenario": Scenario()})
+        host.encode_library_versions.return_value = encode(CompareLibraries(0, {}))
         hosts = HostLinks(host, actions.put_nowait, mock.Mock(), mock.MagicMock())
         assert await hosts.wait_until(lambda: len(hosts.get_statuses()) == 3, 60)
         await hosts.select_members(Tag(1, 1, 0), [1.0] * 3)

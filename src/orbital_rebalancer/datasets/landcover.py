@@ -10,11 +10,12 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.datasets.sources import read_npz
+from orbital_rebalancer.datasets.sources import list_unused_array_notices, read_npz
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import DataSettings
 from orbital_rebalancer.scenario.tables import find_names, normalize_name
 
+ARRAY_NAMES = ("percent", "class_names")
 TRACK_POINT_COUNT = 720  # 0.5 degrees apart over one orbit
 _Weights = dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)]]
 
@@ -40,6 +41,13 @@ DEFAULT_MAPPING: Mapping[str, str | _Weights] = {
 """IGBP class to EuroSAT classes, by relative weight. A modelling assumption, not a measurement."""
 
 
+def list_landcover_notices(data: DataSettings) -> list[str]:
+    """Name the unused arrays of data.landcover, if the label counts were derived from it."""
+    if data.skew != "ground_track" or data.label_counts is not None or data.landcover is None:
+        return []
+    return list_unused_array_notices(Path(data.landcover), ARRAY_NAMES)
+
+
 def compute_track_mixes(data: DataSettings, class_names: Sequence[str], world: World) -> FloatArray:
     """Return class shares over the data.track_duration_s before mission time 0."""
     if data.landcover is None:
@@ -49,7 +57,7 @@ def compute_track_mixes(data: DataSettings, class_names: Sequence[str], world: W
         raise InputError(
             'data.skew = "ground_track" needs orbits, but the scenario has only tables'
         )
-    arrays = read_npz(Path(data.landcover), ("percent", "class_names"))
+    arrays = read_npz(Path(data.landcover), ARRAY_NAMES)
     percent, cover_names = arrays["percent"], arrays["class_names"].astype(str).ravel().tolist()
     if percent.shape[2:] != (len(cover_names),) or not percent.size:
         raise InputError(

@@ -73,6 +73,7 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
     system_prefixes += tuple(f"/etc/{name}" for name in MACHINE_FILES)
     # The fingerprint has the version of a library, but only the modules of the user's package.
     package_prefixes = list_installed_package_prefixes(module_paths)
+    stored_prefixes = tuple(f"{path}/" for path in own_directories)
     seen_versions, state = set(), threading.local()
     with tempfile.NamedTemporaryFile() as log:
         prefixes = tuple(f"{path}/" for path in (*covered, *own_directories, log.name))
@@ -80,6 +81,8 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
         def record_path(path: str, flags: int) -> None:
             if f"{path}/".startswith(prefixes) or os.path.isdir(path):
                 return
+            if os.path.islink(path) and os.readlink(path).startswith(stored_prefixes):
+                return  # The import hook reads the stored copy of a file through this link.
             is_system = path.startswith(system_prefixes) and not path.startswith(
                 SHARED_MEMORY_PREFIX
             )

@@ -4,7 +4,6 @@ The code keeps using the original paths, so `__file__` and tracebacks are as at 
 """
 
 import builtins
-import importlib.machinery
 import importlib.util
 import io
 import linecache
@@ -13,12 +12,17 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from functools import wraps
-from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder, SourceFileLoader
+from functools import partial, wraps
+from importlib.machinery import (
+    EXTENSION_SUFFIXES,
+    ExtensionFileLoader,
+    ModuleSpec,
+    PathFinder,
+    SourceFileLoader,
+)
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
-from urllib.parse import unquote_to_bytes
 
 import numpy.lib._datasource
 import safetensors
@@ -32,11 +36,11 @@ from orbital_rebalancer.jobs.executions import (
 )
 from orbital_rebalancer.jobs.manifest import UserCodeRecord
 from orbital_rebalancer.jobs.store import FileStore, hash_content
+from orbital_rebalancer.jobs.stored_code import StoredCode
 from orbital_rebalancer.runtime.children import abort_process
-from orbital_rebalancer.scenario.paths import decode_path
 
 _SAFETENSORS_MODULES = (safetensors.__name__, "safetensors.numpy", "safetensors.torch")
-_servers: list["_CodeServer"] = []
+_served_code: list[StoredCode] = []
 
 
 def get_input_path(path: str | os.PathLike[str]) -> Path:
@@ -44,185 +48,30 @@ def get_input_path(path: str | os.PathLike[str]) -> Path:
 
     In a run, that is the stored copy. Only a library that opens files in native code needs this.
     """
-    return Path(_servers[-1].redirect_path(path) if _servers else path)
+    return Path(_served_code[-1].redirect_path(path) if _served_code else path)
 
 
-class _CodeServer:
-    """Maps each original path to a symbolic link of the same name, which leads into the store."""
+@contextmanager
+def serve_stored_code(
+    record: UserCodeRecord, store: FileStore, relocate_path: Callable[[str], str] = str
+) -> Iterator[None]:
+    """Inside the block, this process and its forks execute only stored modules of the user's.
 
-    def __init__(
-        self,
-        code: UserCodeRecord,
-        store: FileStore,
-        link_directory: Path,
-        relocate_path: Callable[[str], str],
-    ) -> None:
-        self._store, self._working_directory = store, decode_path(code.working_directory)
-        self._links: dict[str, str] = {}
-        """By original path, also for the directories in input_files."""
-        self._directory_prefixes: tuple[str, ...] = ()
-        self._declared_names: dict[str, str] = {}
-        """The name in the store of each declared file."""
-        self._module_paths: dict[str, str] = {}
-        self._absent_modules = set(code.absent_modules)
-        self._generated_paths = set[str]()
-
-        def list_aliases(path: str) -> set[str]:
-            return {decode_path(path), relocate_path(decode_path(path))}
-
-        for path in code.generated_paths:
-            self._generated_paths |= list_aliases(path)
-        for index, entry in enumerate(code.declared):
-            root = link_directory / f"declared-{index}" / Path(decode_path(entry.path)).name
-            for alias in list_aliases(entry.path) if "" not in entry.file_names else ():
-                root.mkdir(parents=True, exist_ok=True)
-                self._links[alias] = str(root)
-                self._directory_prefixes += (f"{alias}/",)
-            for encoded_path, name in entry.file_names.items():
-                relative_path = os.fsdecode(unquote_to_bytes(encoded_path))
-                paths = {str(Path(alias, relative_path)) for alias in list_aliases(entry.path)}
-                self._add_link(root / relative_path, name, paths, link_directory)
-                self._declared_names |= dict.fromkeys(paths, name)
-        for index, source in enumerate(code.sources):
-            path = relocate_path(decode_path(source.path))
-            link = link_directory / f"module-{index}" / Path(path).name
-            self._add_link(link, source.file_name, list_aliases(source.path), link_directory)
-            self._module_paths = dict.fromkeys(source.module_names, path) | self._module_paths
-
-    def _add_link(self, link: Path, name: str, paths: set[str], link_directory: Path) -> None:
-        if not Path(os.path.normpath(link)).is_relative_to(link_directory):
-            raise InputError(f"{self._store.directory}: the manifest has the path {link.name!r}.")
-        link.parent.mkdir(parents=True, exist_ok=True)
-        link.symlink_to(self._store.get_path(name).absolute())
-        self._links |= dict.fromkeys(paths, str(link))
-
-    def redirect_path(self, path: Any) -> Any:
-        """Return the path of the stored copy. Any other argument of open() is returned as it is."""
-        if not isinstance(path, str | bytes | os.PathLike):
-            return path
-        text = os.fsdecode(path)
-        bases = [""] if os.path.isabs(text) else [os.curdir, self._working_directory]
-        for base in bases:
-            with suppress(FileNotFoundError):  # The working directory may have been deleted.
-                if link := self._find_link(os.path.abspath(os.path.join(base, text))):
-                    return os.fsencode(link) if isinstance(path, bytes) else link
-        return path
-
-    def _find_link(self, path: str) -> str | None:
-        if path in self._generated_paths:
-            return None
-        if path in self._links or not path.startswith(self._directory_prefixes):
-            return self._links.get(path)
-        prefix = next(filter(path.startswith, self._directory_prefixes))
-        return os.path.join(self._links[prefix[:-1]], path.removeprefix(prefix))
-
-    def redirect_function(self, function: Callable[..., Any]) -> Callable[..., Any]:
-        """Wrap a function that only reads the path in its first argument."""
-
-        @wraps(function, updated=())
-        def call_function(*arguments: Any, **options: Any) -> Any:
-            if arguments and options.get("dir_fd") is None:
-                arguments = (self.redirect_path(arguments[0]), *arguments[1:])
-            return function(*arguments, **options)
-
-        return call_function
-
-    def redirect_open(self, open_original: Callable[..., Any]) -> Callable[..., Any]:
-        @wraps(open_original)
-        def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-            if "r" in mode and "+" not in mode and options.get("opener") is None:
-                file = self.redirect_path(file)
-            return open_original(file, mode, *arguments, **options)
-
-        return open_file
-
-    def compile_module(self, path: str) -> CodeType | None:
-        """Return None unless path is stored. No bytecode cache is read or written."""
-        if (link := self._find_link(os.path.abspath(path))) is None:
-            return None
-        source = importlib.util.decode_source(Path(link).read_bytes())
-        # An entry without a modification time is never read again from the original.
-        linecache.cache[path] = (len(source), None, source.splitlines(keepends=True), path)
-        return compile(source, path, "exec", dont_inherit=True)
-
-    def correct_spec(self, name: str, spec: ModuleSpec | None) -> ModuleSpec | None:
-        """Return what the import of name gave at the first start. spec is what it gives now."""
-        origin = spec.origin if spec and spec.has_location else None
-        path = self._module_paths.get(name)
-        if origin and os.path.abspath(origin) in self._links:
-            path = origin  # The code may use one name for two modules.
-        if path is not None:
-            if not path.endswith(tuple(importlib.machinery.EXTENSION_SUFFIXES)):
-                return importlib.util.spec_from_file_location(name, path)
-            return self._build_extension_spec(name, path)
-        if origin and not is_user_file(os.path.abspath(origin)):
-            return spec
-        if (spec is None or origin) and (directories := self._list_namespace_directories(name)):
-            spec = ModuleSpec(name, None, is_package=True)
-            spec.submodule_search_locations = directories
-        elif origin and name in self._absent_modules and origin not in self._generated_paths:
-            return None
-        return spec
-
-    def _build_extension_spec(self, name: str, path: str) -> ModuleSpec | None:
-        """Prefer an unchanged original, since it may link to libraries in its own directory."""
-        if not _has_same_content(path, link := self._links[os.path.abspath(path)]):
-            path = link
-        loader = ExtensionFileLoader(name, path)
-        return importlib.util.spec_from_file_location(name, path, loader=loader)
-
-    def _list_namespace_directories(self, package: str) -> list[str]:
-        directories = (
-            Path(path).parents[
-                name.count(".") - package.count(".") - (Path(path).stem != "__init__")
-            ]
-            for name, path in self._module_paths.items()
-            if name.startswith(f"{package}.")
-        )
-        return list(dict.fromkeys(map(str, directories)))
-
-    def require_stored_module(self, execution: Execution) -> None:
-        path = execution.path
-        is_known = path in self._links or path in self._generated_paths
-        if execution.is_requested_by_user and not is_known and path not in self._links.values():
-            abort_process(
-                InputError(
-                    f"the job loads {path}, which was not stored at its first start: no import "
-                    "statement names it, and no trial round loaded it. List it in input_files, "
-                    "and start a new run."
-                )
-            )
-
-    def require_unchanged_original(self, path: str) -> None:
-        """Stop a read of an edited declared file that none of the wrapped functions has seen."""
-        if (name := self._declared_names.pop(path, None)) is None:  # hash_content opens path too.
-            return
-        try:
-            is_unchanged = path in self._generated_paths or _has_content(path, name)
-        finally:
-            self._declared_names[path] = name
-        if not is_unchanged:
-            abort_process(
-                InputError(
-                    f"{path} has changed since the first start, and the job opens it in a way that "
-                    "cannot be redirected. Undo the change, or in a new run open "
-                    "orbital_rebalancer.get_input_path(PATH)."
-                )
-            )
-
-    def mark_generated_file(self, path: str) -> None:
-        if path.endswith(".py") or self._find_link(path):
-            self._generated_paths.add(path)
-
-
-def _has_content(path: str, name: str) -> bool:
-    with suppress(OSError):
-        return hash_content(os.open(path, os.O_RDONLY)) == name  # open(path) would be redirected.
-    return False
-
-
-def _has_same_content(path: str, link: str) -> bool:
-    return _has_content(path, Path(link).readlink().name)
+    relocate_path returns the present path of an original, if its project has moved.
+    """
+    with ExitStack() as stack:
+        if record.sources or record.declared:
+            link_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            code = StoredCode(record, store, link_directory, relocate_path)
+            _served_code.append(code)
+            stack.callback(_served_code.remove, code)
+            _hook_imports(stack, code)
+            if record.declared:
+                _hook_declared_files(stack, code)
+            callbacks = _require_stored_module, _mark_generated_file, _require_unchanged_original
+            observer = Observer(*(partial(callback, code) for callback in callbacks))
+            stack.enter_context(observe_executions(observer))
+        yield
 
 
 def _replace_attribute(stack: ExitStack, owner: object, name: str, value: object) -> None:
@@ -233,59 +82,125 @@ def _replace_attribute(stack: ExitStack, owner: object, name: str, value: object
     setattr(owner, name, value)
 
 
-def _hook_imports(stack: ExitStack, server: _CodeServer) -> None:
+def _redirect_reader(stack: ExitStack, code: StoredCode, owner: object, name: str) -> None:
+    """Wrap a function that only reads the path in its first argument."""
+    function = getattr(owner, name)
+
+    @wraps(function, updated=())
+    def call_function(*arguments: Any, **options: Any) -> Any:
+        if arguments and options.get("dir_fd") is None:
+            arguments = (code.redirect_path(arguments[0]), *arguments[1:])
+        return function(*arguments, **options)
+
+    _replace_attribute(stack, owner, name, call_function)
+
+
+def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
     """A finder on sys.meta_path would miss the modules that are loaded by their paths."""
     find_original, get_original_code = PathFinder.find_spec, SourceFileLoader.get_code
+    open_original = builtins.open
 
     def find_spec(
         _: type, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        return server.correct_spec(name, find_original(name, path, target))
+        return _correct_spec(code, name, find_original(name, path, target))
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
-        return server.compile_module(os.fspath(loader.path)) or get_original_code(loader, name)
+        return _compile_module(code, os.fspath(loader.path)) or get_original_code(loader, name)
+
+    @wraps(open_original)
+    def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+        if "r" in mode and "+" not in mode and options.get("opener") is None:
+            file = code.redirect_path(file)
+        return open_original(file, mode, *arguments, **options)
 
     _replace_attribute(stack, PathFinder, "find_spec", classmethod(find_spec))
     _replace_attribute(stack, SourceFileLoader, "get_code", get_code)
-    _replace_attribute(stack, io, "open_code", server.redirect_function(io.open_code))  # runpy
-    open_file = server.redirect_open(io.open)
+    _redirect_reader(stack, code, io, "open_code")  # for runpy
     for module in (builtins, io):
         _replace_attribute(stack, module, "open", open_file)
 
 
-def _hook_declared_files(stack: ExitStack, server: _CodeServer) -> None:
+def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
     """Cover the directory listings, and the readers of NumPy and safetensors that bypass open."""
     for name in ("stat", "listdir", "scandir"):
-        _replace_attribute(stack, os, name, server.redirect_function(getattr(os, name)))
-    readers: list[tuple[object, str]] = [(numpy.lib._datasource, "open")]
-    readers += [
-        (sys.modules[name], "safe_open") for name in _SAFETENSORS_MODULES if name in sys.modules
-    ]
-    for module, name in readers:
-        _replace_attribute(stack, module, name, server.redirect_function(getattr(module, name)))
+        _redirect_reader(stack, code, os, name)
+    _redirect_reader(stack, code, numpy.lib._datasource, "open")
+    for name in filter(sys.modules.__contains__, _SAFETENSORS_MODULES):
+        _redirect_reader(stack, code, sys.modules[name], "safe_open")
 
 
-@contextmanager
-def serve_stored_code(
-    code: UserCodeRecord, store: FileStore, relocate_path: Callable[[str], str] = str
-) -> Iterator[None]:
-    """Inside the block, this process and its forks execute no other module of the user's.
+def _compile_module(code: StoredCode, path: str) -> CodeType | None:
+    """Return None unless path is stored. No bytecode cache is read or written."""
+    if (link := code.find_link(os.path.abspath(path))) is None:
+        return None
+    source = importlib.util.decode_source(Path(link).read_bytes())
+    # An entry without a modification time is never read again from the original.
+    linecache.cache[path] = (len(source), None, source.splitlines(keepends=True), path)
+    return compile(source, path, "exec", dont_inherit=True)
 
-    relocate_path returns the present path of an original, if its project has moved.
-    """
-    with ExitStack() as stack:
-        if code.sources or code.declared:
-            link_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-            server = _CodeServer(code, store, link_directory, relocate_path)
-            _servers.append(server)
-            stack.callback(_servers.remove, server)
-            _hook_imports(stack, server)
-            if code.declared:
-                _hook_declared_files(stack, server)
-            observer = Observer(
-                server.require_stored_module,
-                server.mark_generated_file,
-                server.require_unchanged_original,
+
+def _correct_spec(code: StoredCode, name: str, spec: ModuleSpec | None) -> ModuleSpec | None:
+    """Return what the import of name gave at the first start. spec is what it gives now."""
+    origin = os.path.abspath(spec.origin) if spec and spec.has_location and spec.origin else ""
+    # The code may use one name for two modules, so a stored origin comes first.
+    if path := origin if origin and code.is_stored(origin) else code.find_module_path(name):
+        return _build_spec(code, name, path)
+    if origin and (origin in code.generated_paths or not is_user_file(origin)):
+        return spec
+    if (spec is None or origin) and (directories := code.list_package_directories(name)):
+        spec = ModuleSpec(name, None, is_package=True)
+        spec.submodule_search_locations = directories
+    elif origin and (name in code.absent_modules or code.find_link(origin)):
+        return None
+    return spec
+
+
+def _build_spec(code: StoredCode, name: str, path: str) -> ModuleSpec | None:
+    if not path.endswith(tuple(EXTENSION_SUFFIXES)):
+        return importlib.util.spec_from_file_location(name, path)
+    # An unchanged original is preferred, since it may link to libraries in its own directory.
+    if (link := code.find_link(path)) and not _has_content(path, Path(link).readlink().name):
+        path = link
+    loader = ExtensionFileLoader(name, path)
+    return importlib.util.spec_from_file_location(name, path, loader=loader)
+
+
+def _has_content(path: str, name: str) -> bool:
+    with suppress(OSError):
+        return hash_content(os.open(path, os.O_RDONLY)) == name  # open(path) would be redirected.
+    return False
+
+
+def _require_stored_module(code: StoredCode, execution: Execution) -> None:
+    path = execution.path
+    if execution.is_requested_by_user and not (
+        path in code.generated_paths or code.is_stored(path)
+    ):
+        try:
+            code.add_module(path, execution.module_name)
+        except InputError as error:
+            abort_process(error)
+
+
+def _mark_generated_file(code: StoredCode, path: str) -> None:
+    if path.endswith(".py") or code.find_link(path):
+        code.generated_paths.add(path)
+
+
+def _require_unchanged_original(code: StoredCode, path: str) -> None:
+    """Stop a read of an edited declared file that none of the wrapped functions has seen."""
+    if (name := code.declared_names.pop(path, None)) is None:  # _has_content opens path too.
+        return
+    try:
+        is_unchanged = path in code.generated_paths or _has_content(path, name)
+    finally:
+        code.declared_names[path] = name
+    if not is_unchanged:
+        abort_process(
+            InputError(
+                f"{path} has changed since the first start, and the job opens it in a way that "
+                "cannot be redirected. Undo the change, or in a new run open "
+                "orbital_rebalancer.get_input_path(PATH)."
             )
-            stack.enter_context(observe_executions(observer))
-        yield
+        )

@@ -60,6 +60,8 @@ class UserCodeRecord(msgspec.Struct, frozen=True):
     library_names: tuple[str, ...] = ()
     """The top-level names of the installed packages that the modules may import."""
     working_directory: str = ""
+    first_start_ns: int | None = None
+    """A module that is older may be added when it is first loaded. None if the log is in etcd."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

@@ -14,6 +14,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.constellation.world import World, build_world, rebuild_world
 from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.landcover import list_landcover_notices
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.jobs.code_recorder import CodeRecorder
 from orbital_rebalancer.jobs.encoding import JobTables
@@ -29,12 +30,8 @@ from orbital_rebalancer.prediction.scope import (
 from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
 from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, list_unknown_fault_columns, read_faults
-from orbital_rebalancer.scenario.imports import is_import_path
-from orbital_rebalancer.scenario.keys import get_values
-from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
-from orbital_rebalancer.training.global_random import import_seeded_object
 from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
     build_with_split_check,
@@ -76,9 +73,7 @@ class Inputs:
     def trainer(self) -> Trainer:
         """Raises InputError if the model fails validate_training."""
         with self.record_modules():
-            trainer = self._build_trainer()
-            _import_plugins(self.scenario)
-        return trainer
+            return self._build_trainer()
 
     def _build_trainer(self) -> Trainer:
         scenario, dataset = self.scenario, self.dataset
@@ -138,6 +133,7 @@ class Inputs:
             *self.world.notices,
             *format_column_notice(schedule, unknown_columns),
             *self.dataset.notices,
+            *list_landcover_notices(self.scenario.data),
             *self.trainer.notices,
             *list_initial_split_notices(self.scenario),
             *absent_class_notices,
@@ -147,14 +143,6 @@ class Inputs:
             *list_unused_key_notices(self.scenario, self.world),
             *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
         )
-
-
-def _import_plugins(scenario: Scenario) -> None:
-    """A fixed order gives a module that several of them import the same draws in every start."""
-    values = get_values(scenario)
-    for key in IMPORT_KEYS:
-        if is_import_path(values[key]):
-            import_seeded_object(values[key], key)
 
 
 def require_plannable_size(satellite_count: int, class_count: int) -> None:

@@ -1,6 +1,7 @@
 """Turns the inputs of a first start into a snapshot, and derives the job's id from it."""
 
 import os
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -164,6 +165,7 @@ def _collect_code(inputs: Inputs) -> tuple[UserCodeRecord, dict[str, RecordedSou
         generated_paths=tuple(map(encode_path, sorted(recorder.generated_paths))),
         library_names=tuple(sorted(code.library_names)),
         working_directory=encode_path(os.getcwd()),
+        first_start_ns=None if scenario.cluster.etcd_endpoints else time.time_ns(),
     )
     return record, sources
 

@@ -19,8 +19,11 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.keys import get_values
+from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.export import read_model, save_model
+from orbital_rebalancer.training.global_random import import_seeded_object
 from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import add_updates, compute_checksum
 from orbital_rebalancer.training.recipes import list_recipes
@@ -45,8 +48,17 @@ def build_validated_trainer(
 ) -> Trainer:
     """Return the scenario's trainer, once it has passed validate_training."""
     trainer, validation = build_trainer(scenario, dataset.spec, is_legacy), dataset.validation
+    _import_plugins(scenario)  # The trial round then inherits them, as a satellite does.
     validate_training(scenario, trainer, dataset.spec, validation.tiles, validation.labels)
     return trainer
+
+
+def _import_plugins(scenario: Scenario) -> None:
+    """A fixed order gives a module that several of them import the same draws in every start."""
+    values = get_values(scenario)
+    for key in IMPORT_KEYS:
+        if is_import_path(values[key]):
+            import_seeded_object(values[key], key)
 
 
 def validate_training(
