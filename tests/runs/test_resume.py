@@ -91,7 +91,7 @@ def test_resume_takes_the_new_path_of_an_input_and_no_other_setting(project):
     arguments = ["resume", directory, "--set", f"faults.schedule={path}", "--set"]
     assert "seed cannot change" in run_command(*arguments, "seed=5", exit_status=2).stderr
     message = run_command(*arguments, "training.horizon_s=5", exit_status=2).stderr
-    assert "training.horizon_s was 10000.0 and is 5.0" in message
+    assert "training.horizon_s was 10000, and cannot be lowered to 5" in message
     run_command(*arguments, "cluster.stall_timeout_s=400")
 
 
