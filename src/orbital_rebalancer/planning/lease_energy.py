@@ -23,10 +23,9 @@ from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
     FINAL_REPORT_COUNT,
-    HEARTBEAT_BUDGET_SHARE,
     HEARTBEAT_INTERVAL_SHARE,
+    MESSAGE_BUDGET_SHARE,
     MIN_HEARTBEAT_INTERVAL_S,
-    NOTICE_BUDGET_SHARE,
 )
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -54,7 +53,7 @@ class LeaseEnergy(NamedTuple):
         The search has applied its margin to energy_wh, but not to required_wh. grant_wh needs
         none, because it does not depend on the number of rounds.
         """
-        withheld_share = (NOTICE_BUDGET_SHARE + HEARTBEAT_BUDGET_SHARE) * (self.required_wh > 0)
+        withheld_share = MESSAGE_BUDGET_SHARE * (self.required_wh > 0)
         energy_wh += self.grant_wh + TUNING.budget_margin * self.required_wh
         return energy_wh / (1 - withheld_share)
 
@@ -186,7 +185,7 @@ def _count_gap_rounds(
 ) -> int:
     """Return how many of the rounds at times_s end while a heartbeat waits for a downlink.
 
-    No notice raises the lease's limit meanwhile, so these rounds cannot exhaust the budget.
+    A leader whose budget ends meanwhile sends its checkpoints earlier, and needs none of them.
     """
     gap_count = index = 0
     while index < len(times_s) and (time_s := float(times_s[index])) <= routed_end_s:

@@ -47,8 +47,7 @@ class CommittedState:
     min_recalls: tuple[float, ...] = ()
     moved_tile_count: int = 0
     spent_wh: float = 0.0
-    reserved_wh: float = 0.0
-    """See Delivery. Both count against training.energy_budget_wh."""
+    """What this chain knows of the debits. Planners aim for training.energy_budget_wh with it."""
     planner_state: bytes = b""
     ledger: TransferLedger = field(default_factory=TransferLedger)
     has_archive: bool = True
@@ -149,8 +148,7 @@ class CommittedState:
 
     def apply_delivery(self, delivery: Delivery) -> "CommittedState":
         """Return the state with the versions of delivery, whose entries are already applied."""
-        reserved_wh = self.reserved_wh if delivery.reserved_wh is None else delivery.reserved_wh
-        state = replace(self, spent_wh=self.spent_wh + delivery.energy_wh, reserved_wh=reserved_wh)
+        state = replace(self, spent_wh=self.spent_wh + delivery.energy_wh)
         for checkpoint in delivery.checkpoints:
             state = state._add_version(checkpoint.model, delivery.time_s)
         return state
@@ -199,6 +197,5 @@ class CommittedState:
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
             open_transfers=self.ledger.transfers,
-            spent_wh=self.spent_wh + self.reserved_wh,
-            reserved_wh=self.reserved_wh,
+            spent_wh=self.spent_wh,
         )

@@ -1,8 +1,6 @@
 """The commit log as one term's coordinator has replayed and extended it."""
 
 import hashlib
-import math
-from dataclasses import replace
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.protocol.attempt import ConflictError
@@ -70,8 +68,6 @@ class GroundLog:
         """See BeginAttempt."""
         self.deferred_outage_s = 0.0
         """That of the last Commit, unless a Lease follows it."""
-        self.first_funded_lease = 0
-        """Earlier leases had ended when the budget was lowered, so it covers none of their work."""
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
@@ -116,10 +112,7 @@ class GroundLog:
         elif isinstance(record, Finish):
             self.finish = record
         elif isinstance(record, Continuation):
-            if self._may_have_lowered_budget():
-                self.first_funded_lease = self.committed.lease
-            spent_wh = max(self.committed.spent_wh, record.debited_wh - self.committed.reserved_wh)
-            self.finish, self.committed = None, replace(self.committed, spent_wh=spent_wh)
+            self.finish = None
             self.stopping.poll_satellites()
         elif isinstance(record, Genesis):
             if record.job_id != self._config.genesis.job_id:
@@ -135,13 +128,6 @@ class GroundLog:
         elif not isinstance(record, Delivery):
             self.committed, self._base_hash = self.committed.apply_change_of_leader(record), prefix
             self.stopping.add_change_of_leader(self.committed)
-
-    def _may_have_lowered_budget(self) -> bool:
-        """Whether the budget is below that of finish. A Finish without limits may have had none."""
-        limits = self.finish.limits if self.finish else None
-        previous_wh = limits.energy_budget_wh if limits else None
-        budget_wh = self._config.scenario.training.energy_budget_wh
-        return (budget_wh or math.inf) < (previous_wh or math.inf)
 
     def _append_entry(self, entry: ChainEntry, payload: bytes) -> Effects[None]:
         if self.meter is not None and (error := self.meter.find_excess(entry.record)):

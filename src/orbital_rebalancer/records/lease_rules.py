@@ -11,7 +11,6 @@ MIN_HEARTBEAT_INTERVAL_S = 10.0
 HEARTBEAT_INTERVAL_SHARE = 0.1
 """A heartbeat follows after this time or this share of the mission time, whichever is longer."""
 FINAL_REPORT_COUNT = 2
-HEARTBEAT_BUDGET_SHARE = 0.002
-"""Plans and checkpoints leave the energy for this many final reports, and this for heartbeats."""
-NOTICE_BUDGET_SHARE = 0.01
-"""No lease gets this share of training.energy_budget_wh, so that the ground can still answer."""
+"""A leader leaves the energy for this many final reports in training.energy_budget_wh."""
+MESSAGE_BUDGET_SHARE = 0.01
+"""It also leaves this share of the budget, for the last heartbeats and notices."""

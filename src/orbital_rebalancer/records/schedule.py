@@ -44,9 +44,10 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
     """Their tiles still count for their sources."""
     spent_wh: float = 0.0
-    """Energy charged so far on top of the idle load, over all satellites, with reserved_wh."""
-    reserved_wh: float = 0.0
-    """Set aside for bundles, and for what leases may have spent without reporting it."""
+    """What the leader knows that all satellites have spent, besides their idle load.
+
+    Under a budget, a leading satellite adds its reserve for bundles.
+    """
     leader: int | None = None
     """The satellite that leads this epoch, or None for the ground."""
     standbys: tuple[int, ...] = ()

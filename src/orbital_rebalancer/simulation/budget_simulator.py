@@ -1,6 +1,5 @@
 """A seeded run in orbit under training.energy_budget_wh, which may be extended once."""
 
-from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import (
@@ -10,8 +9,7 @@ from orbital_rebalancer.records.history import (
     HostStarted,
     HostStopped,
 )
-from orbital_rebalancer.records.log import Continuation, Finish, Plan
-from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
+from orbital_rebalancer.records.log import Continuation, Finish
 from orbital_rebalancer.simulation.orbit_jobs import (
     AMPLE_BUDGET_WH,
     BUDGET_OVERRIDES,
@@ -42,19 +40,6 @@ class BudgetSimulation(OrbitSimulation):
             self._rotating_planner.settings = tuple(initial_settings.items())
         self._is_ample = self._extended_job.scenario.training.energy_budget_wh == AMPLE_BUDGET_WH
         self._is_accurate |= not self._is_ample and self.rng.random() < TARGET_PROBABILITY
-
-    def run(self) -> None:
-        super().run()
-        committed, energy = self.coordinators[-1].leader.committed, self.job.world.energy
-        counted_wh, debited_wh = (
-            committed.spent_wh + committed.reserved_wh,
-            sum_debited_wh(self.events),
-        )
-        (last,) = self.log.read_entries(self.log.get_length() - 1)
-        plan = decode_entry(last.payload).record
-        if isinstance(plan, Plan) and plan.schedule.leader is None:
-            counted_wh += compute_schedule_energy(energy, plan.schedule)
-        assert debited_wh <= counted_wh + 1e-9, f"{debited_wh=} exceeds {counted_wh=}"
 
     def _update_phase(self, step: int) -> bool:
         if self._is_extension_due:

@@ -1,6 +1,7 @@
 """Bundles: the messages that travel by store-and-forward, outside any plan."""
 
 import math
+from typing import get_args
 
 import msgspec
 
@@ -56,12 +57,8 @@ class Notice(Bundle, frozen=True, kw_only=True):
     """Of the last former leader that forwarded it. It only follows later handovers."""
     reassembly_deadline_s: float = 0.0
     """Until then an overdue report is not lost, since fragments are still arriving."""
-    limit_wh: float = math.inf
-    """The lease may take the spent_wh of its chain up to this."""
-    withheld_wh: float = 0.0
-    """No later limit_wh comes closer than this to training.energy_budget_wh."""
-    unsettled_leases: tuple[int, ...] = ()
-    """The ended leases whose Heartbeat.total_wh the ground still awaits."""
+    uplink_wh: float = 0.0
+    """What the Grant and the notices of this lease cost on their way, including this one."""
 
 
 class Grant(Bundle, frozen=True, kw_only=True):
@@ -72,8 +69,6 @@ class Grant(Bundle, frozen=True, kw_only=True):
     notice: Notice
     checkpoint: str = ""
     """The Report whose model the holder has kept since it downlinked it."""
-    energy_wh: float = 0.0
-    """What this bundle costs on its way."""
 
 
 class Heartbeat(Bundle, frozen=True, kw_only=True):
@@ -86,10 +81,6 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     """The head_hash of each report that is not to be committed, because its fork has conceded."""
     busy_until_s: float = 0.0
     """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
-    required_wh: float = 0.0
-    """The Notice.limit_wh that the leader needs to go on."""
-    total_wh: float | None = None
-    """Without a leader: the spent_wh of the chain with all that the lease has spent, if known."""
 
 
 class Report(Bundle, frozen=True, kw_only=True):
@@ -105,11 +96,9 @@ class Report(Bundle, frozen=True, kw_only=True):
     stop: Stop | None = None
     """Why a final report ends the job."""
     stop_limits: tuple[float, float] | None = None
-    """The horizon_s and the highest possible Notice.limit_wh from which stop follows."""
-    total_wh: float | None = None
-    """See Heartbeat. That of a final report holds unless a probe is newer than notice_s."""
-    notice_s: float = 0.0
-    """The time of the newest notice that the leader has."""
+    """The horizon_s and energy_budget_wh from which stop follows."""
+    energy_wh: float = 0.0
+    """Of a final report: what no commit has counted, including this bundle."""
 
     @property
     def head_hash(self) -> bytes:
@@ -125,9 +114,6 @@ class Replica(msgspec.Struct, kw_only=True):
     tail: list[tuple[bytes, bytes]] = []
     """(digest, compressed payload) of each entry that is not known to be committed."""
     has_open_plan: bool = False
-    planned_wh: float = 0.0
-    """The energy of the lease's plans that are charged. See Plan.lease_energy_wh."""
-    open_plan_wh: float = 0.0
 
     @property
     def head_hash(self) -> bytes:
@@ -173,32 +159,12 @@ class Replication(Bundle, frozen=True, kw_only=True):
 
 
 class HandoverFailure(Bundle, frozen=True, kw_only=True):
-    """To the origin of a handover or Grant: a parcel of bundle is dropped. Nobody can open it."""
+    """To the origin of a handover: a parcel of bundle is dropped. Nobody can open it."""
 
     bundle: str
 
 
-class CheckpointFailure(Bundle, frozen=True, kw_only=True):
-    """To the origin of a checkpoint: under a budget, a parcel is dropped since contact failed."""
-
-    contact: int
-
-
-class TotalRequest(Bundle, frozen=True, kw_only=True):
-    """From the ground to the last known leader of an ended lease: send Heartbeat.total_wh."""
-
-    reply_wh: float
-    """What the ground has charged for the reply, so that the total itself never changes."""
-
-
-AnyBundle = (
-    Notice
-    | Grant
-    | Heartbeat
-    | Report
-    | Replication
-    | HandoverFailure
-    | CheckpointFailure
-    | TotalRequest
-)
+AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)
+BUNDLE_KINDS = frozenset(kind.__name__ for kind in get_args(AnyBundle))
+"""The mailbox of an older run may hold other kinds, which their destination drops."""

@@ -43,8 +43,6 @@ class Parcel(msgspec.Struct, frozen=True):
     """When urgent parcels have used its next contact since ready_s."""
     keepers: tuple[int, ...] = ()
     """The relays that have kept a copy of this part of a checkpoint."""
-    energy_wh: float = 0.0
-    """What its origin has charged for its further hops. A budget allows no other energy."""
     former_leader: int | None = None
     """The origin of a handover of several parcels. It gets a HandoverFailure if one is dropped."""
 
@@ -93,8 +91,6 @@ class Wake(msgspec.Struct, frozen=True, tag=True):
     """The number of a plan that starts now. It is unique over all forks, like a timestamp."""
     entries: list[bytes]
     """The last plan that this node journaled, and its commit. Its disk may lack them."""
-    first_funded_lease: int = 0
-    """See GroundLog. Like the budget itself, `resume` gives it to every satellite."""
 
 
 class Transmit(msgspec.Struct, frozen=True, tag=True):
@@ -125,8 +121,6 @@ class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     segments: Segments
     is_sent: bool
     is_accepted: bool
-    may_have_arrived: bool
-    """Whether a failure leaves it open if target has the parcel."""
     committed_checkpoint: str = ""
     """From a station that has taken custody: the bundle of the newest version."""
 

@@ -7,20 +7,18 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import replace
 
-from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effect, Effects, Record
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.bundles import (
     BUNDLE_DECODER,
+    BUNDLE_KINDS,
     AnyBundle,
     Bundle,
-    CheckpointFailure,
     Grant,
     HandoverFailure,
     Heartbeat,
     Replication,
-    TotalRequest,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -31,7 +29,6 @@ from orbital_rebalancer.protocol.orbit.calls import (
     SendArrival,
     Transmit,
 )
-from orbital_rebalancer.protocol.suspicion import LINK_AVOIDANCE_S
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -40,11 +37,6 @@ from orbital_rebalancer.training.cost import compute_nominal_ratio
 HEADER_BYTES = 1024
 """Charged for a parcel's header, besides its route."""
 ROUTE_BYTES_PER_HOP = 5
-MAX_FRAMING_BYTES = 16
-"""What the encoding and the cuts at whole bytes add to a fragment's share of its bundle."""
-RETRY_ENERGY_RATIO = 16
-MAX_RETRY_BUDGET_SHARE = 1e-4
-"""Under a budget, a bundle is charged for retries: this multiple of its route, up to this share."""
 MAX_FAILURE_COUNT = 4
 """A parcel is dropped after more failed hops. Its origin sends again what is still needed."""
 MAX_AVOIDED_NODE_COUNT = 32
@@ -53,8 +45,6 @@ MAX_HANDOVER_DETOUR_COUNT = 2
 """A handover tries this many other last hops, since only a link to the successor may be down."""
 HANDOVER_DETOUR_RATIO = 4
 """Such a detour may take this multiple of the failed hop's duration for each of its hops."""
-MAX_CHECKPOINT_DETOUR_S = 30.0
-"""A checkpoint avoids the contacts of CheckpointFailures if that delays it at most this long."""
 RETRY_DELAY_S = 1.0
 RECHARGE_DELAY_S = 30.0
 """A fragment that its sender cannot afford is tried again after this time."""
@@ -82,8 +72,6 @@ class Mailbox(msgspec.Struct):
     """After a fragment, further ones are expected for as long as its bundle has taken so far."""
     failed_contacts: tuple[int, ...] = ()
     """Parcel.avoided_contacts of the last Notice. Bundles to the ground avoid their stations."""
-    avoidance_ends_s: dict[int, float] = {}
-    """By CheckpointFailure.contact, the time until which this node's checkpoints avoid it."""
 
 
 class Courier:
@@ -96,9 +84,6 @@ class Courier:
         self._energy = config.energy
         self._ground = len(config.genesis.levels_wh)
         self._nominal_ratio = compute_nominal_ratio(config.model.layout, config.scenario)
-        self._budget_wh = config.scenario.training.energy_budget_wh
-        self.has_budget = self._budget_wh is not None
-        """A parcel then exists at most once, and spends at most its energy_wh."""
         self.data = {parcel.key: parts[parcel.key] for parcel in mailbox.outbox + mailbox.inbox}
 
     @property
@@ -132,34 +117,8 @@ class Courier:
         return self.route_request(self.build_request(destination, bundle, state))
 
     def route_request(self, request: RouteRequest) -> Effects[Routing]:
-        """Return the routing of a bundle, with the most that each of its parcels may spend."""
         routing: Routing = yield AskService(request)
-        count, energies_wh = len(routing.routes), []
-        for route, energy_wh in zip(routing.routes, routing.energies_wh, strict=True):
-            bits = (request.bits - self.count_bits(0)) / count
-            bits += self.count_bits(MAX_FRAMING_BYTES + ROUTE_BYTES_PER_HOP * len(route), 1)
-            energy_wh *= bits / (request.bits / count)
-            max_retry_wh = MAX_RETRY_BUDGET_SHARE * (self._budget_wh or 0.0) / count
-            energies_wh.append(energy_wh + min(RETRY_ENERGY_RATIO * energy_wh, max_retry_wh))
-        return replace(routing, energies_wh=tuple(energies_wh))
-
-    def route_report(self, request: RouteRequest) -> Effects[Routing]:
-        """Like route_request, but around the contacts at which recent checkpoints were dropped."""
-        routing = yield from self.route_request(request)
-        if not (contacts := tuple(self._select_current_avoidances())):
-            return routing
-        request = replace(request, avoided_contacts=request.avoided_contacts + contacts)
-        detour = yield from self.route_request(request)
-        is_timely = detour.arrival_s <= routing.arrival_s + MAX_CHECKPOINT_DETOUR_S
-        return detour if is_timely else routing
-
-    def avoid_contact(self, contact: int) -> None:
-        end_s = self.time_s + LINK_AVOIDANCE_S
-        self.mailbox.avoidance_ends_s = self._select_current_avoidances() | {contact: end_s}
-
-    def _select_current_avoidances(self) -> dict[int, float]:
-        items = self.mailbox.avoidance_ends_s.items()
-        return {contact: end_s for contact, end_s in items if self.time_s < end_s}
+        return routing
 
     def predict_arrival_s(self, source: int, destination: int, time_s: float) -> Effects[float]:
         """Return when a small bundle arrives that leaves source at time_s."""
@@ -191,7 +150,6 @@ class Courier:
                 ready_s=self.time_s,
                 lease=bundle.lease,
                 confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
-                energy_wh=routing.energies_wh[index],
                 former_leader=self.node if is_handover and count > 1 else None,
             )
             mailbox.outbox.append(parcel)
@@ -220,14 +178,6 @@ class Courier:
         for queue in self.mailbox.outbox, self.mailbox.inbox:
             queue[:] = [parcel for parcel in queue if parcel.key in self.data]
 
-    def _charge_hop(self, parcel: Parcel, segments: Segments, receiver: int | None) -> Parcel:
-        """Return parcel without the energy that this node and receiver draw during segments."""
-        power_w = self._energy.transmit_w[self.node] if self.node < self._ground else 0.0
-        if receiver is not None and receiver < self._ground:
-            power_w += self._energy.receive_w[receiver]
-        duration_s = _sum_durations_s(segments)
-        return replace(parcel, energy_wh=parcel.energy_wh - float(power_w) * duration_s / HOUR_S)
-
     def transmit_parcel(self, parcel: Parcel, call: Transmit) -> Iterator[Effect]:
         if call.is_complete:
             data = self.data[parcel.key]
@@ -247,7 +197,6 @@ class Courier:
             if parcel.is_checkpoint and len(parcel.route) <= KEEPER_COUNT:
                 parcel = replace(parcel, keepers=(self.node, *parcel.keepers)[:KEEPER_COUNT])
             if call.is_delivered:
-                parcel = self._charge_hop(parcel, call.segments, call.target)
                 yield SendArrival(
                     min(call.target, self._ground), Arrival(parcel, data, call.segments)
                 )
@@ -261,6 +210,9 @@ class Courier:
         if parcel.destination != self.node:
             forwarded = replace(parcel, route=parcel.route[1:], ready_s=self.time_s, pauses=())
             mailbox.outbox.append(forwarded)
+            return []
+        if parcel.kind not in BUNDLE_KINDS:
+            del self.data[parcel.key]
             return []
         if parcel.kind == "Notice":
             mailbox.failed_contacts = parcel.avoided_contacts
@@ -297,11 +249,7 @@ class Courier:
             if other is not parcel
         ]
         if call.is_accepted:
-            mailbox.avoidance_ends_s.pop(contact, None)
             return []
-        if self.has_budget and call.may_have_arrived:
-            return []  # a second copy would spend its energy, or that of its lease, again
-        parcel = self._charge_hop(parcel, call.segments if call.is_sent else [], None)
         may_open = parcel.confers_leadership and self.node != self._ground
         may_retry, max_hop_s = parcel.failure_count < MAX_FAILURE_COUNT, math.inf
         has_last_hop_failed = call.is_sent and len(parcel.route) == 1
@@ -319,12 +267,6 @@ class Courier:
                 return []
         if parcel.former_leader is not None:
             return (yield from self._abandon_handover(parcel, data, parcel.former_leader))
-        is_grant_fragment = parcel.kind == "Grant" and parcel.count > 1
-        if self.has_budget and is_grant_fragment and self.node != self._ground:
-            return (yield from self._report_failed_handover(parcel, self._ground))
-        if self.has_budget and parcel.is_checkpoint and call.is_sent and not has_last_hop_failed:
-            failure = CheckpointFailure(lease=parcel.lease, contact=contact)
-            return (yield from self._report_failure(parcel, failure, parcel.origin))
         if may_open:
             yield self._record_reception(parcel, [data])
         return [data] if may_open else []
@@ -347,17 +289,14 @@ class Courier:
         return Record(BundleReceived(self.node, parcel.bundle, self.time_s, head_hash.hex()))
 
     def _report_failed_handover(self, parcel: Parcel, former_leader: int) -> Effects[list[bytes]]:
+        """Send a HandoverFailure, or return its fragment if former_leader is this node."""
         failure = HandoverFailure(lease=parcel.lease, bundle=parcel.bundle)
-        return self._report_failure(parcel, failure, former_leader)
-
-    def _report_failure(self, parcel: Parcel, failure: Bundle, origin: int) -> Effects[list[bytes]]:
-        """Send failure with the energy of parcel, or return it if origin is this node."""
-        if origin == self.node:
+        if former_leader == self.node:
             return [encode((_encode_fields(failure), b""))]
-        request = replace(self.build_request(origin, failure), suspects=(parcel.destination,))
-        routing = yield from self.route_request(request)
-        if not self.has_budget or routing.energy_wh <= parcel.energy_wh:
-            self.post_bundle(origin, failure, routing)
+        request = replace(
+            self.build_request(former_leader, failure), suspects=(parcel.destination,)
+        )
+        self.post_bundle(former_leader, failure, (yield from self.route_request(request)))
         return []
 
     def _reroute_parcel(
@@ -380,7 +319,7 @@ class Courier:
         if not routing.routes and self.node == self._ground and nodes != parcel.avoided_nodes:
             nodes = parcel.avoided_nodes  # the station may have failed, and not the relay
             routing = yield AskService(replace(request, avoided_nodes=nodes))
-        if not routing.routes or (self.has_budget and routing.energy_wh > parcel.energy_wh):
+        if not routing.routes:
             return None
         if routing.arrival_s > ready_s + max_hop_s * len(routing.routes[0]):
             return None
@@ -421,7 +360,7 @@ def _get_head_hash(bundle: AnyBundle) -> bytes:
         if bundle.replica is not None:
             return bundle.replica.head_hash
         return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
-    if isinstance(bundle, Heartbeat | HandoverFailure | CheckpointFailure | TotalRequest):
+    if isinstance(bundle, Heartbeat | HandoverFailure):
         return b""
     return bundle.head_hash
 

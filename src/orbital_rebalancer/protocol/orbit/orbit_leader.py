@@ -6,7 +6,7 @@ from dataclasses import replace as replace_fields
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX, compute_schedule_energy
+from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     build_header,
@@ -20,7 +20,7 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import build_plan, predict_commit
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica, compute_heartbeat_interval_s
+from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica
 from orbital_rebalancer.protocol.orbit.calls import (
     AskService,
     AttemptRequest,
@@ -78,8 +78,6 @@ class OrbitLeader:
         self._replica, self._tenure = replica, tenure
         self._satellite, self._time_s = courier.node, courier.time_s
         self._outbox = LeaderOutbox(config, courier, server, replica, tenure)
-        self._allowance = self._outbox.allowance
-        self._budget_wh = config.scenario.training.energy_budget_wh
         self.last_sum = last_sum
         """The sum of the round that the standbys lack. They get it with the next plan."""
         self.handover: tuple[int, int] | None = None
@@ -88,45 +86,17 @@ class OrbitLeader:
 
     def handle_notice(self, notice: Notice) -> Effects[bool]:
         replica, tenure, outbox = self._replica, self._tenure, self._outbox
-        is_probe = notice.needs_reply
-        if tenure.lease_return:  # its Report.total_wh covers no answer to an earlier probe
-            is_probe &= notice.time_s > tenure.lease_return.notice_s
-        lease, is_live = replica.notice.lease, apply_notice(replica, notice)
+        is_live = apply_notice(replica, notice)
         if is_live and replica.notice.expiry_s > replica.notice.time_s:
-            if tenure.required_wh and not (tenure.lease_return or self._awaits_limit()):
-                tenure.due_s = min(tenure.due_s, self._time_s)
-            if is_probe and tenure.lease_return:
+            if notice.needs_reply and tenure.lease_return:
                 yield from outbox.answer_final_probe(tenure.lease_return)
-            elif is_probe:
+            elif notice.needs_reply:
                 yield from outbox.send_heartbeat(self._satellite, tenure.due_s)
             return True
-        if lease in notice.unsettled_leases or (
-            not tenure.lease_return and (is_live or self._budget_wh)
-        ):
-            # A Wake that is due may have been interrupted after it had begun a plan.
-            yield from outbox.confirm_stop(knows_total=tenure.due_s > self._time_s)
+        if is_live and not tenure.lease_return:
+            yield from outbox.confirm_stop()
         yield from outbox.dismiss_standbys(replica.state.epoch)
         return False
-
-    def _awaits_limit(self) -> bool:
-        return self._allowance.limit_wh < self._tenure.required_wh <= self._allowance.max_limit_wh
-
-    def _wait_for_limit(self) -> Effects[bool]:
-        """Go on reporting. A notice with a sufficient limit ends the wait earlier."""
-        self._tenure.due_s = self._time_s + compute_heartbeat_interval_s(self._time_s)
-        yield from self._outbox.report_progress(self._tenure.due_s)
-        return True
-
-    def _charge_lost_plans(self, plan: Plan | None, is_kept: bool = False) -> None:
-        """Charge the plans up to the journaled plan that a crash or an old disk has undone.
-
-        is_kept means that plan itself extends the replica.
-        """
-        replica = self._replica
-        if plan is not None and plan.lease == replica.notice.lease:
-            total_wh = max(plan.lease_energy_wh[0 if is_kept else 1], replica.planned_wh)
-            self._tenure.bundle_energy_wh += total_wh - replica.planned_wh
-            replica.planned_wh = total_wh
 
     def lead_epoch(self, call: Wake, term: int, slot: int) -> Effects[bool]:
         replica, tenure, time_s = self._replica, self._tenure, self._time_s
@@ -138,37 +108,25 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        is_superseded = max(account.lease, call.first_funded_lease) > replica.notice.lease
-        if time_s > tenure.takeover_s or is_superseded:
-            if self._budget_wh:
-                self._charge_lost_plans(plan)
-                yield from self._outbox.confirm_stop(knows_total=True)
+        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
             return False
         epoch, first_s, last_s = tenure.outranked or (0, 0.0, 0.0)
         if epoch == replica.notice.epoch and last_s >= first_s + CONCESSION_DELAY_S:
-            self._charge_lost_plans(plan)
             yield from self._outbox.dismiss_standbys(replica.state.epoch)
             yield from self._outbox.withdraw_reports()
             return False
         if plan is not None and not is_rewound and plan.previous_hash == replica.head_hash:
-            self._charge_lost_plans(plan, is_kept=True)
             append_entry(replica, call.entries[0])
             return True  # saved first, since the next plan replaces it in Wake.entries
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
         if replica.has_open_plan:
             free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
         if time_s < free_s:
-            self._charge_lost_plans(plan)
             tenure.due_s = free_s
             return True
-        if self._awaits_limit() and time_s < replica.notice.expiry_s:
-            self._charge_lost_plans(plan)
-            return (yield from self._wait_for_limit())
         yield from self._begin_tenure(plan)
         yield from self._outbox.measure_checkpoint()
-        tenure.required_wh = 0.0
         is_rewound &= plan is not None and plan.previous_hash == replica.head_hash
-        self._charge_lost_plans(plan, is_kept=is_rewound)
         if tenure.stop is not None:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
@@ -184,12 +142,6 @@ class OrbitLeader:
             if not isinstance(result, Plan):
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
-            required_wh = self._allowance.spent_wh + plan.lease_energy_wh[1] - replica.planned_wh
-            required_wh += self._allowance.estimate_reserve_wh()
-            if required_wh > self._allowance.limit_wh:
-                tenure.required_wh = min(required_wh, self._allowance.max_limit_wh)
-                tenure.downlink.next_heartbeat = None
-                return (yield from self._wait_for_limit())
         # Encoding a rewound plan again would change its hash if Plan has gained a field since.
         payload, tag = call.entries[0] if journaled else encode(plan), Tag(term, plan.epoch, 0)
         try:
@@ -202,7 +154,7 @@ class OrbitLeader:
         tenure, notice = self._tenure, self._replica.notice
         yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
         tenure.due_s = math.inf
-        limits = self._config.scenario.training.horizon_s, self._allowance.max_limit_wh
+        limits = self._config.scenario.training.horizon_s, self._outbox.spending.budget_wh
         tenure.lease_return = LeaseReturn(stop, limits, self._time_s >= notice.expiry_s)
         yield from self._outbox.send_final_report(tenure.lease_return)
         return True
@@ -243,10 +195,8 @@ class OrbitLeader:
             self._follows_outage = intended.get(succession.cause) != self._satellite
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
-        reserved_wh = self._allowance.estimate_reserve_wh()
-        reserved_wh += self._budget_wh - self._allowance.max_limit_wh if self._budget_wh else 0.0
         return replace(
-            replace_fields(state, reserved_wh=reserved_wh).build_snapshot(),
+            state.build_snapshot(),
             leader=self._satellite,
             standbys=tuple(self._tenure.standbys),
             accuracies=state.accuracies,
@@ -254,29 +204,28 @@ class OrbitLeader:
         )
 
     def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
-        replica, scenario = self._replica, self._config.scenario
-        spent_wh = self._allowance.spent_wh if self._budget_wh else replica.state.spent_wh
-        state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
+        replica, scenario, spending = self._replica, self._config.scenario, self._outbox.spending
+        state = replace_fields(replica.state, epoch=epoch - 1)
         snapshot = replace(self._build_snapshot(state), follows_outage=self._follows_outage)
+        if spending.has_budget:
+            snapshot = replace(
+                snapshot, spent_wh=spending.spent_wh + spending.estimate_reserve_wh()
+            )
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         if (schedule := result.schedule) is None:
             reason = result.reason
-            if reason.startswith(EPOCH_NEED_PREFIX):  # the ground adds what is spent in the end
-                reserve_wh = self._allowance.estimate_reserve_wh()
+            if reason.startswith(EPOCH_NEED_PREFIX):  # the harness adds what is spent in the end
+                reserve_wh = spending.estimate_reserve_wh()
                 reason += f", besides a reserve of {reserve_wh:.4g} Wh for reports"
             return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
-        if self._budget_wh:  # each fork could spend up to the limit
-            schedule = replace(schedule, standbys=())
-        energy_wh = compute_schedule_energy(self._config.energy, schedule)
         return replace(
             build_plan(state, schedule, result.wall_s),
             previous_hash=replica.head_hash,
             round=self._server.describe_round(schedule, scenario),
             delivered_epoch=replica.notice.epoch,
             lease=replica.notice.lease,
-            lease_energy_wh=(replica.planned_wh, replica.planned_wh + energy_wh),
         )
 
     def _correct_levels(self) -> CommittedState:
@@ -313,7 +262,9 @@ class OrbitLeader:
             state.apply_commit(plan, self._complete_commit(predicted)),
             round_count=state.round_count + bool(len(schedule.training)),
         )
-        next_snapshot = self._build_snapshot(next_state) if schedule.successor is None else None
+        # Under a budget, the next snapshot depends on the size of this epoch's commit.
+        is_predictable = schedule.successor is None and not self._outbox.spending.has_budget
+        next_snapshot = self._build_snapshot(next_state) if is_predictable else None
         ticks = build_ticks(tag, schedule, state.ledger.transfers)
         answer: Confirmation = yield AskService(AttemptRequest(payload, *ticks, next_snapshot))
         if answer.may_have_started:

@@ -21,11 +21,7 @@ def append_entry(replica: Replica, payload: bytes) -> LogRecord:
         replica.state = replica.state.apply_commit(get_open_plan(replica), record)
     elif isinstance(record, Succession):
         replica.state = replica.state.apply_change_of_leader(record)
-    replica.has_open_plan, replica.open_plan_wh = isinstance(record, Plan), 0.0
-    if isinstance(record, Plan):
-        earlier_wh, total_wh = record.lease_energy_wh
-        replica.open_plan_wh = total_wh - earlier_wh
-        replica.planned_wh = max(replica.planned_wh, total_wh)
+    replica.has_open_plan = isinstance(record, Plan)
     replica.tail.append((digest, compress_entry(payload)))
     return record
 

@@ -10,18 +10,14 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effects, Record
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.allowance import Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
-    CheckpointFailure,
     Grant,
     HandoverFailure,
-    Heartbeat,
     Notice,
     Replica,
     Replication,
     Report,
-    TotalRequest,
     compute_expiry_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
@@ -57,7 +53,6 @@ from orbital_rebalancer.records.tensor_files import (
 MAX_WAITING_COUNT = 8
 """Replications that a standby keeps while an earlier one is still on its way."""
 KEPT_CHECKPOINT_COUNT = 4
-KEPT_TOTAL_COUNT = 16
 
 
 class RoleState(msgspec.Struct):
@@ -78,8 +73,6 @@ class RoleState(msgspec.Struct):
     """The one of them that the ground has last named. It is kept besides the newest."""
     fragment_counts: dict[str, int] = {}
     """The Parcel.count of those checkpoints that have several parcels. Some may be absent."""
-    totals_wh: dict[int, float] = {}
-    """Under a budget, the Heartbeat.total_wh of the last leases that ended on this satellite."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -119,11 +112,9 @@ class OrbitRole:
             return replace(self._build_status(), clock_s=account.clock_s, is_refused=True)
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
         if courier.time_s < account.clock_s and not (
-            is_repeated_hop and {end_s for _, end_s in self._list_unsaved_hops(account)} == {time_s}
+            is_repeated_hop and self._collect_unsaved_hop_ends_s(account) == {time_s}
         ):
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
-            if courier.has_budget and not (yield from self._drop_spent_state(account, time_s)):
-                return Status(is_durable=False)
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         if isinstance(call, Transmit):
             load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
@@ -158,31 +149,10 @@ class OrbitRole:
         self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
         return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
 
-    def _list_unsaved_hops(self, account: Account) -> list[tuple[str, float]]:
-        """Return the name and end of each debited hop that follows the mailbox's clock."""
-        hops = (key.partition(" at ") for key in account.load_starts_s)
-        clock_s = self._courier.time_s
-        return [(name, float(end)) for name, _, end in hops if end and float(end) > clock_s]
-
-    def _drop_spent_state(self, account: Account, time_s: float) -> Effects[bool]:
-        """Durably drop what an unsaved hop may have passed on, since a budget covers it once.
-
-        After a crash, account names that hop. After an old disk, any parcel may have left, and the
-        lease may have passed to another satellite.
-        """
-        courier, mailbox = self._courier, self._state.mailbox
-        unsaved = self._list_unsaved_hops(account)
-        outbox = {f"send {parcel.key}": parcel for parcel in mailbox.outbox}
-        name, end_s = unsaved[0] if len(unsaved) == 1 else ("", 0.0)
-        if end_s != account.clock_s or not (name in outbox or name.startswith("receive")):
-            courier.discard_parcels(mailbox.outbox + mailbox.inbox)
-            self._drop_replica()
-        elif name in outbox:
-            courier.discard_parcels([outbox[name]])
-        mailbox.clock_s, self._state.handover_bundle = account.clock_s, ""
-        self._encode_parts(has_replica_changed=False)
-        is_durable: bool = yield SaveParts(self._parts, time_s)
-        return is_durable
+    def _collect_unsaved_hop_ends_s(self, account: Account) -> set[float]:
+        """Return the end of each debited hop that follows the mailbox's clock."""
+        ends = (key.partition(" at ")[2] for key in account.load_starts_s)
+        return {float(end) for end in ends if end and float(end) > self._courier.time_s}
 
     def _keep_checkpoint(self, parcel: Parcel, call: Acknowledge) -> None:
         state = self._state
@@ -269,38 +239,6 @@ class OrbitRole:
     def _drop_replica(self) -> None:
         self._replica, self._state.tenure, self._server.state = None, None, {}
 
-    def _keep_total(self, lease: int, total_wh: float) -> None:
-        """Keep total_wh for a TotalRequest. lease must spend nothing after this call."""
-        if self._courier.has_budget:
-            totals_wh = self._state.totals_wh | {lease: total_wh}
-            self._state.totals_wh = dict(sorted(totals_wh.items())[-KEPT_TOTAL_COUNT:])
-
-    def _end_tenure(self, has_charged_plans: bool = False) -> None:
-        """Drop the replica. If this satellite leads, keep the total of its lease.
-
-        The total is unknown while a Wake is due, which may have been interrupted during a plan.
-        has_charged_plans means that this Wake has just run.
-        """
-        replica, tenure = self._replica, self._state.tenure
-        if replica and tenure and (has_charged_plans or tenure.due_s > self._courier.time_s):
-            allowance = Allowance(self._config, self._courier, replica, tenure)
-            self._keep_total(replica.notice.lease, allowance.spent_wh)
-        self._drop_replica()
-
-    def _answer_total_request(self, request: TotalRequest) -> Effects[None]:
-        courier, replica, tenure = self._courier, self._replica, self._state.tenure
-        is_leading = replica is not None and replica.notice.lease == request.lease
-        if is_leading and tenure is not None and tenure.due_s > courier.time_s:
-            self._end_tenure()
-        if (total_wh := self._state.totals_wh.get(request.lease)) is not None:
-            reply = Heartbeat(
-                lease=request.lease, leader=None, next_arrival_s=0.0, total_wh=total_wh
-            )
-            ground = len(self._config.genesis.levels_wh)
-            routing = yield from courier.route_bundle(ground, reply)
-            if routing.energy_wh <= request.reply_wh:
-                courier.post_bundle(ground, reply, routing)
-
     def _build_leader(self, replica: Replica, tenure: Tenure) -> OrbitLeader:
         components = self._config, self._member, self._courier, self._server
         return OrbitLeader(*components, replica, tenure, self._parts.get("sum", b""))
@@ -313,10 +251,7 @@ class OrbitRole:
             leader = self._build_leader(replica, state.tenure)
             parcel_count = len(state.mailbox.outbox)
             if not (yield from leader.lead_epoch(call, term, slot)):
-                if leader.handover:
-                    self._drop_replica()
-                else:
-                    self._end_tenure(has_charged_plans=True)
+                self._drop_replica()
             self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
             self._keep_handover(state.mailbox.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
@@ -347,16 +282,12 @@ class OrbitRole:
             epoch, successor = state.handover
             if replica is not None and state.tenure is not None:
                 if not (yield from self._build_leader(replica, state.tenure).handle_notice(bundle)):
-                    self._end_tenure()
-            elif epoch > bundle.handover_epoch and not self._courier.has_budget:
+                    self._drop_replica()
+            elif epoch > bundle.handover_epoch:
                 bundle = replace(bundle, handover_epoch=epoch)
                 routing = yield from self._courier.route_bundle(successor, bundle)
                 self._courier.post_bundle(successor, bundle, routing)
             return
-        if isinstance(bundle, CheckpointFailure):
-            return self._courier.avoid_contact(bundle.contact)
-        if isinstance(bundle, TotalRequest):
-            return (yield from self._answer_total_request(bundle))
         lease = replica.notice.lease if replica else 0
         if bundle.lease < lease or (bundle.lease == lease and state.tenure is not None):
             return
@@ -373,7 +304,7 @@ class OrbitRole:
         if grant.checkpoint and not self._parts.keys() >= set(names):
             yield from self._decline_lease(grant, committed)
             return
-        self._end_tenure()
+        self._drop_replica()
         if grant.checkpoint:
             report = join_fragments([self._parts[name] for name in names])
             self._server.restart_from_checkpoint(report.tensors, committed.round_count)
@@ -382,9 +313,7 @@ class OrbitRole:
         expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
         notice = replace(grant.notice, expiry_s=min(grant.notice.expiry_s, expiry_s))
         self._replica = Replica(state=committed, notice=notice)
-        self._state.tenure = Tenure(
-            due_s=self._courier.time_s, cause="lease", bundle_energy_wh=grant.energy_wh
-        )
+        self._state.tenure = Tenure(due_s=self._courier.time_s, cause="lease")
 
     def _decline_lease(self, grant: Grant, committed: CommittedState) -> Effects[None]:
         """Return a lease whose checkpoint is not here, so that the ground tries another relay."""
@@ -395,15 +324,10 @@ class OrbitRole:
             entries=[],
             is_final=True,
             is_expired=True,
-            total_wh=0.0,
-            notice_s=grant.notice.time_s,
         )
         ground = len(committed.silent)
         routing = yield from self._courier.route_bundle(ground, report, committed)
-        total_wh = committed.spent_wh + grant.energy_wh + routing.energy_wh
-        self._keep_total(grant.lease, total_wh)
-        if total_wh <= grant.notice.limit_wh:
-            self._courier.post_bundle(ground, replace(report, total_wh=total_wh), routing)
+        self._courier.post_bundle(ground, report, routing)
 
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
         state = self._state
@@ -413,7 +337,7 @@ class OrbitRole:
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
         else:
-            self._end_tenure()
+            self._drop_replica()
             state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
         if bundle.replica is not None:
             self._replica, self._server.state = bundle.replica, decode_tensors(bundle.tensors)

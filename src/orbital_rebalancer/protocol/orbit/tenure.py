@@ -7,10 +7,10 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.allowance import Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
     DownlinkState,
@@ -22,11 +22,11 @@ from orbital_rebalancer.protocol.orbit.bundles import (
 )
 from orbital_rebalancer.protocol.orbit.calls import AskService
 from orbital_rebalancer.protocol.orbit.courier import Courier
+from orbital_rebalancer.protocol.orbit.spending_estimate import SpendingEstimate
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
-    FINAL_REPORT_COUNT,
 )
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -48,8 +48,7 @@ class LeaseReturn(msgspec.Struct):
     stop: Stop | None
     stop_limits: tuple[float, float]
     is_expired: bool
-    notice_s: float = 0.0
-    """All four are those of its last final Report."""
+    """All three are those of its final Report."""
 
 
 class Tenure(msgspec.Struct, kw_only=True):
@@ -71,8 +70,8 @@ class Tenure(msgspec.Struct, kw_only=True):
     """What the last reports say is missing from the estimated levels."""
     bundle_energy_wh: float = 0.0
     """See Commit."""
-    required_wh: float = 0.0
-    """The limit that the next plan or the final report waits for."""
+    standby_wh: float = 0.0
+    """What the sums and the steps of the standbys cost in the last epoch."""
     lease_return: LeaseReturn | None = None
 
 
@@ -89,22 +88,21 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
-        self.allowance = Allowance(config, courier, replica, tenure)
+        self.spending = SpendingEstimate(config, courier, replica, tenure)
+        self._compute_w = config.energy.compute_w
         self._resend_delay_s = config.scenario.ground.round_overhead_s + RESEND_DELAY_S
 
     def measure_checkpoint(self) -> Effects[None]:
         """Route a checkpoint without sending it, if a budget needs its cost before the first."""
         downlink, courier = self._tenure.downlink, self._courier
-        if courier.has_budget and downlink.checkpoint_size is None:
+        if self.spending.has_budget and downlink.checkpoint_size is None:
             bundle = Bundle(lease=self._lease, tensors=self._server.encode_checkpoint())
             request = courier.build_request(self._ground, bundle, self._replica.state)
             if (routing := (yield from courier.route_request(request))).routes:
                 downlink.checkpoint_size = len(bundle.tensors), routing.energy_wh / request.bits
 
     def _post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> float:
-        """Return the planned arrival, which is infinite without a route or the energy for it."""
-        if not self.allowance.can_afford(routing.energy_wh):
-            return math.inf
+        """Return the planned arrival, which is infinite without a route."""
         self._tenure.bundle_energy_wh += routing.energy_wh
         self._courier.post_bundle(destination, bundle, routing)
         return routing.arrival_s
@@ -113,47 +111,27 @@ class LeaderOutbox:
         routing = yield from self._courier.route_bundle(destination, bundle, self._replica.state)
         return self._post_bundle(destination, bundle, routing)
 
-    def _route_heartbeat(
-        self, leader: int, busy_until_s: float
-    ) -> Effects[tuple[Heartbeat, Routing]]:
-        courier = self._courier
-        send_s = busy_until_s + compute_heartbeat_interval_s(courier.time_s)
-        self._tenure.downlink.next_heartbeat = leader, send_s
-        arrival_s = yield from courier.predict_arrival_s(leader, self._ground, send_s)
-        required_wh = max(
-            self.allowance.spent_wh + self.allowance.next_plan_wh, self._tenure.required_wh
-        )
-        heartbeat = Heartbeat(
-            lease=self._lease,
-            leader=leader,
-            next_arrival_s=arrival_s,
-            required_wh=required_wh + self.allowance.estimate_reserve_wh(FINAL_REPORT_COUNT + 1),
-        )
-        routing = yield from courier.route_bundle(self._ground, heartbeat, self._replica.state)
-        return heartbeat, routing
-
     def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
         """Promise the next heartbeat from leader, which cannot send one before busy_until_s."""
-        self._post_bundle(self._ground, *(yield from self._route_heartbeat(leader, busy_until_s)))
+        send_s = busy_until_s + compute_heartbeat_interval_s(self._courier.time_s)
+        self._tenure.downlink.next_heartbeat = leader, send_s
+        arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, send_s)
+        heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
+        yield from self._send_bundle(self._ground, heartbeat)
 
-    def confirm_stop(self, knows_total: bool) -> Effects[None]:
+    def confirm_stop(self) -> Effects[None]:
         """Send the last bundle of this fork."""
-        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, total_wh=0.0)
+        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0)
         heartbeat = replace(heartbeat, busy_until_s=self._replica.state.time_s)
-        routing = yield from self._courier.route_bundle(
-            self._ground, heartbeat, self._replica.state
-        )
-        total_wh = self.allowance.spent_wh + routing.energy_wh if knows_total else None
-        self._post_bundle(self._ground, replace(heartbeat, total_wh=total_wh), routing)
+        yield from self._send_bundle(self._ground, heartbeat)
 
     def withdraw_reports(self) -> Effects[None]:
         digests = [digest for digest, _ in self._tenure.downlink.in_flight]
         heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, withdrawn=digests)
         yield from self._send_bundle(self._ground, heartbeat)
 
-    def report_progress(self, deadline_s: float, plan_wh: float = 0.0) -> Effects[None]:
+    def report_progress(self, deadline_s: float, plan_wh: float) -> Effects[None]:
         """Send what is due before an epoch that lasts until deadline_s, and spends plan_wh."""
-        self.allowance.next_plan_wh = plan_wh
         downlink, satellite = self._tenure.downlink, self._courier.node
         round_count = self._replica.state.round_count
         sender, send_s = downlink.next_heartbeat or (None, 0.0)
@@ -166,25 +144,21 @@ class LeaderOutbox:
         else:
             is_due = is_heartbeat_due
         if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
-            yield from self._send_report()
-        self.allowance.next_plan_wh = 0.0
+            yield from self._send_report(deadline_s, plan_wh)
 
     def send_final_report(self, lease_return: LeaseReturn) -> Effects[None]:
-        """Send everything that is not known to be committed, or ask for the limit to do so.
+        """Send everything that is not known to be committed.
 
-        If no route or limit can carry that, the lease ends after the reports in flight.
+        If no route can carry that, the lease ends after the reports in flight.
         """
         tenure, previous = self._tenure, copy(self._tenure.downlink)
         self._forget_reports(is_all=True)
         if (yield from self._post_final_report(self._build_report(), lease_return)):
             return
         tenure.downlink = previous
-        if self.allowance.limit_wh < tenure.required_wh <= self.allowance.max_limit_wh:
-            yield from self.send_heartbeat(self._courier.node, self._courier.time_s)
-        else:
-            self._forget_reports(is_all=False)
-            report = replace(self._build_report(), entries=[], tensors=b"")
-            yield from self._post_final_report(report, lease_return)
+        self._forget_reports(is_all=False)
+        report = replace(self._build_report(), entries=[], tensors=b"")
+        yield from self._post_final_report(report, lease_return)
 
     def _post_final_report(self, report: Report, lease_return: LeaseReturn) -> Effects[bool]:
         """A heartbeat follows it, so that the ground probes if the report is lost."""
@@ -194,23 +168,14 @@ class LeaderOutbox:
             is_expired=lease_return.is_expired,
             stop=lease_return.stop,
             stop_limits=lease_return.stop_limits,
-            total_wh=0.0,
         )
-        tenure = self._tenure
-        request, tenure.required_wh = self._build_request(report), 0.0
-        routing = yield from self._courier.route_report(request)
+        routing = yield from self._courier.route_request(request := self._build_request(report))
         if not routing.routes:
             return False
-        arrivals_s = [routing.arrival_s, *(item[1] for item in tenure.downlink.in_flight)]
-        heartbeat, beat_routing = yield from self._route_heartbeat(report.leader, max(arrivals_s))
-        energy_wh = routing.energy_wh + beat_routing.energy_wh
-        if not self.allowance.can_afford(energy_wh):
-            tenure.required_wh = self.allowance.spent_wh + energy_wh + beat_routing.energy_wh
-            return False
-        report = replace(report, total_wh=self.allowance.spent_wh + energy_wh)
-        lease_return.notice_s = report.notice_s
+        report = replace(report, energy_wh=self._tenure.bundle_energy_wh + routing.energy_wh)
         yield from self._post_report(report, request, routing)
-        self._post_bundle(self._ground, heartbeat, beat_routing)
+        arrival_s = max(arrival_s for _, arrival_s in self._tenure.downlink.in_flight)
+        yield from self.send_heartbeat(report.leader, arrival_s)
         return True
 
     def answer_final_probe(self, lease_return: LeaseReturn) -> Effects[None]:
@@ -249,13 +214,12 @@ class LeaderOutbox:
             leader=self._courier.node,
             parent_hash=parent_hash,
             entries=replica.list_entries_after(parent_hash) or [],
-            notice_s=replica.notice.time_s,
         )
 
     def _build_request(self, report: Report) -> RouteRequest:
         return self._courier.build_request(self._ground, report, self._replica.state)
 
-    def _send_report(self) -> Effects[None]:
+    def _send_report(self, deadline_s: float, plan_wh: float) -> Effects[None]:
         replica, downlink, courier = self._replica, self._tenure.downlink, self._courier
         report = self._build_report()
         if not report.entries:
@@ -265,21 +229,23 @@ class LeaderOutbox:
             tensor_bits = courier.count_bits(len(report.tensors), len(report.tensors))
             if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
                 report = replace(report, parent_hash=replica.notice.head_hash, entries=replica.tail)
-        routing = yield from courier.route_report(request := self._build_request(report))
+        routing = yield from courier.route_request(request := self._build_request(report))
         if downlink.in_flight and report.tensors:
-            unloaded = yield from courier.route_report(replace(request, free_s={}))
+            unloaded = yield from courier.route_request(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
         if report.tensors:
             interval_s = courier.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
-            later_s = courier.time_s + CHECKPOINTS_PER_PASS * interval_s
-            if later_s < routing.arrival_s < math.inf:
-                later = yield from courier.route_report(replace(request, ready_s=later_s))
+            delay_s = CHECKPOINTS_PER_PASS * interval_s
+            # The target needs several versions, so none is left out if the budget ends first.
+            delay_wh = plan_wh * delay_s / (deadline_s - courier.time_s)
+            is_later_affordable = self.spending.can_afford(delay_wh + routing.energy_wh)
+            if is_later_affordable and courier.time_s + delay_s < routing.arrival_s < math.inf:
+                later_request = replace(request, ready_s=courier.time_s + delay_s)
+                later = yield from courier.route_request(later_request)
                 if later.arrival_s < routing.arrival_s + interval_s:
                     return
-        if routing.routes and self.allowance.can_afford(
-            routing.energy_wh + self.allowance.estimate_reserve_wh()
-        ):
+        if routing.routes and self.spending.can_afford(plan_wh + routing.energy_wh):
             yield from self._post_report(report, request, routing)
 
     def _post_report(
@@ -307,10 +273,7 @@ class LeaderOutbox:
             downlink=tenure.downlink,
         )
         routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
-        if not (
-            routing.routes
-            and self.allowance.can_afford(routing.energy_wh + self.allowance.estimate_reserve_wh())
-        ):
+        if not (routing.routes and self.spending.can_afford(routing.energy_wh)):
             return False
         yield from self.send_heartbeat(successor, routing.arrival_s)
         bundle = replace(bundle, energy_wh=tenure.bundle_energy_wh + routing.energy_wh)
@@ -335,7 +298,7 @@ class LeaderOutbox:
         """
         replica, tenure, deadline_s = self._replica, self._tenure, plan.schedule.deadline_s
         yield from self.dismiss_standbys(plan.epoch, plan.schedule.standbys)
-        takeovers_s, takeover_s = {}, deadline_s
+        takeovers_s, takeover_s, tenure.standby_wh = {}, deadline_s, 0.0
         for standby in plan.schedule.standbys:
             parent_hash, state_arrival_s = tenure.standbys.pop(standby, (b"", 0.0))
             bundle = Replication(lease=self._lease, epoch=plan.epoch, takeover_s=takeover_s)
@@ -357,5 +320,8 @@ class LeaderOutbox:
                 takeovers_s[standby] = takeover_s = bundle.takeover_s
                 state_arrival_s = routing.arrival_s if entries is None else state_arrival_s
                 tenure.standbys[standby] = replica.head_hash, state_arrival_s
+                step_wh = plan.schedule.step_s * float(self._compute_w[standby]) / HOUR_S
+                tenure.bundle_energy_wh += step_wh
+                tenure.standby_wh += step_wh + (0.0 if entries is None else routing.energy_wh)
         tenure.takeover_s = min(takeovers_s.values(), default=math.inf)
         return takeovers_s

@@ -59,11 +59,6 @@ class TimeService:
         """For each satellite whose status is unknown: since when, and when to poll it."""
         self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
         self._needs_poll = log.committed.lease > 0
-        self._unpolled = set(range(self._ground) if self._needs_poll else ())
-        self._inherited_parcels = {
-            (self._ground, parcel.key) for parcel in self.manager.build_status().parcels
-        }
-        """(node, key) of each parcel that an earlier service may have delivered already."""
         self._polled_epoch = self._call_count = 0
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
         self._prepared: tuple[bytes, calls.PlanResult] | None = None
@@ -101,7 +96,7 @@ class TimeService:
                 yield from self._note_failure(node)
             else:
                 entries = self._journal.last_entries.get(node, [])
-                wake = calls.Wake(self._journal.epoch + 1, entries, self._log.first_funded_lease)
+                wake = calls.Wake(self._journal.epoch + 1, entries)
                 yield from self._call_node(node, wake)
 
     def _find_next_event(self, timeline: effects.FaultTimeline) -> tuple[float, int, int, int]:
@@ -112,8 +107,6 @@ class TimeService:
         for node, status in self._statuses.items():
             queues = set()
             for index, parcel in enumerate(status.parcels):
-                if parcel.lease < self._log.first_funded_lease and not parcel.is_urgent:
-                    continue
                 ready_s = min(ready_s, parcel.ready_s)
                 if (queue := (parcel.route[0], parcel.is_urgent)) not in queues:
                     queues.add(queue)
@@ -182,9 +175,6 @@ class TimeService:
             yield from self._note_failure(node)
             return None
         self._time_s = max(self._time_s, reply.clock_s)
-        if node in self._unpolled:
-            self._unpolled.remove(node)
-            self._inherited_parcels.update((node, parcel.key) for parcel in reply.parcels)
         state: effects.ClusterState = yield effects.InspectCluster()
         recovery_s = self._time_s if self._failures.pop(node, None) else state.get_recovery_s(node)
         for parcel in reply.parcels if recovery_s == self._time_s else ():
@@ -345,9 +335,8 @@ class TimeService:
         if node in state.down_satellites:
             yield from self._note_failure(node)
             return
-        is_sent = is_accepted = False
+        is_sent = False
         reply: Status | None = None
-        may_have_arrived = hop.is_complete  # now, or before a failure of node or of the service
         if hop.segments:
             is_open = not state.is_link_cut(hop.source, hop.target, self._time_s)
             is_complete = hop.is_complete and is_open
@@ -366,25 +355,17 @@ class TimeService:
                 if is_delivered and target != self._ground:
                     yield from self._note_failure(target)  # it may have the parcel
                 return
-            is_sent, is_refused = (
-                not status.is_refused,
-                status.is_refused and parcel in status.parcels,
-            )
-            if (
-                is_sent
-                and is_delivered
-                and (reply := (yield from self._await_arrival(node, target)))
-            ):
-                is_accepted, is_refused = not reply.is_refused, reply.is_refused
+            if (is_sent := not status.is_refused) and is_delivered:
+                reply = yield from self._await_arrival(node, target)
             if not is_sent or (reply and reply.is_refused):
                 yield from charges.refund_loads([target] if is_sent else [node, target])
-            is_blocked = not is_complete or state.get_recovery_s(target) > hop.due_s
-            if (node, parcel.key) not in self._inherited_parcels:
-                is_blocked |= target in state.find_absent_satellites() and not is_delivered
-            may_have_arrived = not (is_blocked or (is_refused and self._time_s == hop.due_s))
-        checkpoint = reply.committed_checkpoint if reply else ""
         acknowledge = calls.Acknowledge(
-            parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived, checkpoint
+            parcel.key,
+            target,
+            hop.segments,
+            is_sent,
+            is_accepted=reply is not None and not reply.is_refused,
+            committed_checkpoint=reply.committed_checkpoint if reply else "",
         )
         yield from self._call_node(node, acknowledge)
 
