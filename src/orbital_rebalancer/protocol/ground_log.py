@@ -21,6 +21,7 @@ from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Fact, FactRecord, Limits
+from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import (
     ChainRecord,
@@ -50,6 +51,7 @@ class GroundLog:
         self.meter = None if budget_wh is None else EnergyMeter(config.energy, budget_wh)
         self._commit_clock_s = config.read_clock_s()
         self.facts: list[FactRecord] = []
+        self._faults = FaultSet()
         self.entry_count = 0
         self.head: ChainRecord | None = None
         self.head_hash = self._base_hash = b""
@@ -73,6 +75,7 @@ class GroundLog:
         """Take note of the log's next entry."""
         if isinstance(entry.record, Fact):
             self.facts.append(entry.record)
+            self._faults.add_fact(entry.record)
         if isinstance(entry.record, Limits):
             self.suspended_finish = None
         self.journal.add_entry(entry, payload)
@@ -158,4 +161,6 @@ class GroundLog:
         self.begun_epoch = tag.epoch
         effect = BeginAttempt(tag, plan, self.journal.earlier_deadline_s, self._charged_until_s)
         conditions: AttemptConditions = yield effect
+        if faults := conditions.faults.build_record(self._faults):
+            yield from self.append_record(faults)
         return conditions

@@ -68,12 +68,6 @@ class StoppingRule:
         return self.is_restoring or self._plateau is not None
 
     @property
-    def is_target_imminent(self) -> bool:
-        """Whether the next version reaches the target if it meets it."""
-        margins = [*self._list_margins(TARGET_STREAK - 1), 0.0]
-        return bool(find_target_round(margin >= 0 for margin in margins))
-
-    @property
     def awaits_only_tiles(self) -> bool:
         """Whether the next epoch only polls and restores: after the target, or without any tile."""
         committed = self._committed

@@ -46,6 +46,8 @@ class VersionStore(ModelServer):
         self._evaluate = evaluate
         self._versions: list[TensorFiles] = []
         self._last_recipe: Recipe | None = None
+        self.report_files: list[str] = []
+        """The results of store_report that the log still needs."""
 
     def add_initial_version(self, files: TensorFiles) -> None:
         self._versions = [files]
@@ -74,6 +76,23 @@ class VersionStore(ModelServer):
         data = encode_tensors(tensors)
         files = {build_file_name(len(self._versions), "update", data): data}
         return (yield from self._evaluate_version(outcome, files))
+
+    def store_report(self, fragments: list[bytes]) -> Effects[str]:
+        """Make a bundle durable without writing it into the log, and return its file's name."""
+        arrays = (np.frombuffer(fragment, np.uint8) for fragment in fragments)
+        data = encode_tensors({str(index): array for index, array in enumerate(arrays)})
+        name = build_file_name(len(self._versions), "report", data)
+        yield StoreTensors({name: data}, self._list_retained_files())
+        return name
+
+    def load_report(self, name: str) -> Effects[list[bytes]]:
+        """Return the fragments of store_report, or none if no host has an intact copy."""
+        data = yield LoadTensors(name)
+        arrays = {} if data is None else decode_tensors(data)
+        return [arrays[str(index)].tobytes() for index in range(len(arrays))]
+
+    def _list_retained_files(self) -> list[str]:
+        return list_retained_files(self._versions) + self.report_files
 
     def store_checkpoint(
         self, checkpoint: bytes, round_count: int, loss: float | None
@@ -117,7 +136,7 @@ class VersionStore(ModelServer):
     def complete_storage(self) -> Effects[None]:
         """Before the job ends: rewrite the newest files, and wait for every reachable host."""
         files = self._encode_version(len(self._versions) - 1) if self._versions[-1].model else {}
-        yield StoreTensors(files, list_retained_files(self._versions), is_final=True)
+        yield StoreTensors(files, self._list_retained_files(), is_final=True)
 
     def _load_state(self, files: TensorFiles) -> Effects[ServerState]:
         """Return an empty state if the file is lost."""
@@ -158,5 +177,5 @@ class VersionStore(ModelServer):
         files = self._encode_version(version, state_file)
         model_name, state_name = files
         yield Record(StateStored(state_name, compute_state_digest(self.state)))
-        yield StoreTensors(files | update_file, list_retained_files(self._versions))
+        yield StoreTensors(files | update_file, self._list_retained_files())
         return TensorFiles(model_name, state_name, next(iter(update_file), ""))

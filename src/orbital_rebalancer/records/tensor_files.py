@@ -16,7 +16,7 @@ from orbital_rebalancer.records.updates import PackedUpdate
 
 NamedTensors: TypeAlias = dict[str, NDArray[Any]]
 
-FILE_NAME_PATTERN = re.compile(r"(\d+)-(model|state|update)-([0-9a-f]{64})\.safetensors")
+FILE_NAME_PATTERN = re.compile(r"(\d+)-(model|state|update|report)-([0-9a-f]{64})\.safetensors")
 FROZEN_RANGES_NAME = "frozen_ranges"
 """In an update's file, for the checker: each frozen range's offset and size. Since format 4."""
 
@@ -35,7 +35,10 @@ class TensorFiles(msgspec.Struct, frozen=True, omit_defaults=True):
     """An entry of format version 1 has no files, and holds their tensors itself."""
 
 
-def build_file_name(version: int, kind: Literal["model", "state", "update"], data: bytes) -> str:
+def build_file_name(
+    version: int, kind: Literal["model", "state", "update", "report"], data: bytes
+) -> str:
+    """A report is a checkpoint that awaits its evaluation. Its version is the next one."""
     return f"{version:05d}-{kind}-{hashlib.sha256(data).hexdigest()}.safetensors"
 
 

@@ -41,7 +41,7 @@ def run_until(cluster, is_done=lambda: False):
 
 def assert_debits_are_counted(cluster):
     committed = cluster.leader.committed
-    counted_wh = committed.spent_wh + committed.reserved_wh
+    counted_wh = cluster.leader._log.meter.charged_wh
     assert (
         sum_debited_wh(cluster.events)
         <= counted_wh

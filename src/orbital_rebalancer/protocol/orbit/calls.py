@@ -122,7 +122,7 @@ class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     is_sent: bool
     is_accepted: bool
     committed_checkpoint: str = ""
-    """From a station that has taken custody: the bundle of the newest version."""
+    """From a station that has taken custody: the newest checkpoint that becomes a version."""
 
 
 class Status(msgspec.Struct, frozen=True, tag=True):

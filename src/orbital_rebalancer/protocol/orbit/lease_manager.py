@@ -2,6 +2,7 @@
 
 import math
 import zlib
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -72,7 +73,12 @@ class LeaseState(msgspec.Struct):
     uplink_wh: float = 0.0
     """See Notice."""
     evaluations: list[tuple[float, str, tuple[int, ...]]] = []
-    """In arrival order, (arrival, bundle, keepers) of the reports that _get_delay_s holds up."""
+    """In arrival order, (arrival, bundle, keepers) of the reports that the ground has not handled.
+
+    A checkpoint takes ground.round_overhead_s, and no other report overtakes it.
+    """
+    report_files: dict[str, str] = {}
+    """By bundle, the tensor file of each checkpoint in evaluations. No part holds those."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -84,6 +90,7 @@ class LeaseManager:
 
     def __init__(self, config: LeaderConfig, log: GroundLog) -> None:
         self._config, self._log, self._training = config, log, config.scenario.training
+        self._overhead_s = config.scenario.ground.round_overhead_s
         self.min_end_s = 0.0
         """Set by the time service. Only the horizon or a table's end closes the lease earlier."""
         self._ground, parts = len(log.committed.silent), log.journal.ground_parts
@@ -92,8 +99,11 @@ class LeaseManager:
         )
         self._courier = Courier(config, self._ground, self._state.mailbox, parts)
         self._reports: dict[str, Report] = {
-            name: _REPORT_DECODER.decode(parts[name]) for name in self._list_report_names()
+            name: _REPORT_DECODER.decode(parts[name])
+            for name in self._list_report_names()
+            if name in parts
         }
+        self._retain_report_files()
         self._unlogged_wh = 0.0
         """For Delivery.energy_wh."""
 
@@ -111,18 +121,38 @@ class LeaseManager:
         """Return the time from which no further report can be committed."""
         return math.inf if self._is_evaluating else self._config.downlink_end_s
 
-    def _get_delay_s(self, report: Report) -> float:
-        """Return ground.round_overhead_s if the commit of report may reach the target, or else 0.
+    def _get_evaluation_end_s(self) -> float:
+        """Return when the first of LeaseState.evaluations is complete. Evaluations overlap."""
+        arrival_s, name, _ = self._state.evaluations[0]
+        has_checkpoint = name in self._state.report_files or self._reports[name].tensors
+        return arrival_s + (self._overhead_s if has_checkpoint else 0.0)
 
-        Evaluations overlap, so only the last delays the target. A delayed report enters the log.
-        """
-        successors = (self._reports[name] for name, _ in self._state.waiting)
-        may_reach_target = self._log.stopping.is_target_imminent or any(
-            slice_entries(other.parent_hash, other.entries, report.head_hash)
-            for other in successors
-        )
-        overhead_s = self._config.scenario.ground.round_overhead_s
-        return overhead_s if report.tensors and may_reach_target else 0.0
+    def _retain_report_files(self) -> None:
+        """Keep the files that the logged state needs from deletion."""
+        files = self._state.report_files.values()
+        self._log.server.report_files = list(files) if self._is_evaluating else []
+
+    def _load_reports(self) -> Effects[None]:
+        """Read the reports of an earlier term. The leader sends again one whose file is lost."""
+        state = self._state
+        for name, file_name in list(state.report_files.items()) if self._is_evaluating else ():
+            if name in self._reports:
+                continue
+            if fragments := (yield from self._log.server.load_report(file_name)):
+                self._reports[name] = cast("Report", join_fragments(fragments))
+            else:
+                del state.report_files[name]
+                state.evaluations = [item for item in state.evaluations if item[1] != name]
+
+    def _find_accepted_checkpoint(self) -> str:
+        """Return the bundle of the newest version, once the present evaluations are complete."""
+        state, head_hash = self._state, self._log.head_hash
+        checkpoint = state.keepers[0][0] if state.keepers else ""
+        for _, name, _ in state.evaluations if self._is_evaluating else ():
+            report = self._reports[name]
+            if slice_entries(report.parent_hash, report.entries, head_hash):
+                head_hash, checkpoint = report.head_hash, name if report.tensors else checkpoint
+        return checkpoint
 
     def _list_report_names(self) -> list[str]:
         state = self._state
@@ -154,8 +184,7 @@ class LeaseManager:
         """Return when to commit a report, to send a probe, or to end the lease."""
         state = self._state
         if self._is_evaluating:
-            arrival_s, name, _ = state.evaluations[0]
-            return max(arrival_s + self._get_delay_s(self._reports[name]), self.min_end_s)
+            return max(self._get_evaluation_end_s(), self.min_end_s)
         is_ending = state.is_stopping or state.is_returned or state.is_probed
         return max(state.due_s, self.min_end_s) if is_ending else state.due_s
 
@@ -167,8 +196,7 @@ class LeaseManager:
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
         due_s = state.mailbox.clock_s if state.unanswered else due_s
-        status = Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
-        return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
+        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
 
     def grant_lease(self, holder: int) -> Effects[None]:
         """The lease goes to a relay that has the model, if one is connected to holder."""
@@ -199,6 +227,7 @@ class LeaseManager:
         courier, state = self._courier, self._state
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         state.mailbox.clock_s = time_s
+        yield from self._load_reports()
         if isinstance(call, Transmit) and parcel is not None:
             yield from courier.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
@@ -209,26 +238,27 @@ class LeaseManager:
         elif isinstance(call, Arrival):
             keepers = courier.list_common_keepers(call.parcel)
             if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
-                self._open_bundle(call.parcel.bundle, fragments, keepers)
+                yield from self._open_bundle(call.parcel.bundle, fragments, keepers)
             yield from self._save_state()
         elif isinstance(call, Wake):
             yield from self._handle_wake()
-        return self.build_status()
+        self._retain_report_files()
+        return replace(self.build_status(), committed_checkpoint=self._find_accepted_checkpoint())
 
-    def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
-        """No report overtakes a delayed one."""
+    def _open_bundle(
+        self, name: str, fragments: list[bytes], keepers: tuple[int, ...]
+    ) -> Effects[None]:
         state, bundle = self._state, join_fragments(fragments)
         is_open = self.is_leased and not (state.is_stopping or state.is_returned)
         is_open &= bundle.lease == self._log.committed.lease
-        if (
-            isinstance(bundle, Report)
-            and is_open
-            and (state.evaluations or self._get_delay_s(bundle))
-        ):
+        needs_evaluation = bool(bundle.tensors and self._overhead_s)
+        if not (isinstance(bundle, Report) and is_open and (needs_evaluation or state.evaluations)):
+            self._handle_bundle(name, bundle, keepers)
+        elif all(name != other for _, other, _ in state.evaluations):  # a retry may repeat it
+            if needs_evaluation:
+                state.report_files[name] = yield from self._log.server.store_report(fragments)
             self._reports[name] = bundle
             state.evaluations.append((self._courier.time_s, name, keepers))
-        else:
-            self._handle_bundle(name, bundle, keepers)
 
     def _handle_bundle(self, name: str, bundle: Bundle, keepers: tuple[int, ...]) -> None:
         state = self._state
@@ -326,9 +356,14 @@ class LeaseManager:
             if (digest := self._reports[waiting[0]].head_hash) not in digests
             and digest not in log.digests
         ]
-        self._reports = {name: self._reports[name] for name in self._list_report_names()}
+        names = self._list_report_names()
+        self._reports = {name: self._reports[name] for name in names if name in self._reports}
         saved = log.journal.ground_parts
-        parts = {name: saved.get(name) or encode(report) for name, report in self._reports.items()}
+        parts = {
+            name: saved.get(name) or encode(self._reports[name])
+            for name in [waiting for waiting, _ in state.waiting]
+            + [name for _, name, _ in state.evaluations if name not in state.report_files]
+        }
         parts |= self._courier.data | {"lease": encode(state)}
         changes = {
             name: parts.get(name)
@@ -365,6 +400,7 @@ class LeaseManager:
         elif self.is_leased and time_s >= self._get_due_s() and not self._find_extension():
             if self._is_evaluating:
                 _, name, keepers = state.evaluations.pop(0)
+                state.report_files.pop(name, None)
                 self._handle_bundle(name, self._reports[name], keepers)
                 return (yield from self._save_state())
             if state.is_stopping or state.is_returned or state.is_probed:
