@@ -12,7 +12,6 @@ from protocol.orbit.test_failed_leaders import (
     list_holders,
     list_parcels,
     list_station_rows,
-    run_repeated_handover,
     write_rows,
 )
 from protocol.orbit.test_restoration_between_leases import run_extended_job
@@ -46,32 +45,6 @@ def test_new_lease_needs_no_uplink_if_the_keeper_is_disconnected(tmp_path):
         parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
         assert 1 in {item.source for item in parcels}
     assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
-
-
-def list_direct_rows(rate_bps):
-    rows = [f"sat0,sat1,0,9000,{rate_bps}", "sat2,sat3,0,9000,1e7"]
-    return rows + [f"sat{index},sat2,0,9000,{rate_bps / 2}" for index in (0, 1)]
-
-
-def list_relayed_rows(failed_link):
-    rows = ["sat0,sat2,0,9000,1e7", "sat1,sat2,0,9000,1e7"]
-    return rows + [f"sat{index},sat3,0,9000,5e6" for index in failed_link]
-
-
-@mark_known_issue("under an energy budget, a second handover takes the link that has just failed")
-@pytest.mark.parametrize(
-    ("rows", "failed_link"),
-    [(list_direct_rows(rate_bps), (0, 1)) for rate_bps in (1e7, 1e9)]
-    + [(list_relayed_rows(link), link) for link in ((0, 2), (1, 2))],
-    ids=["several_parcels", "one_parcel", "first_hop", "hop_of_the_relay"],
-)
-def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path, rows, failed_link):
-    with guard_setup():
-        if 1 in failed_link:  # Without a budget, a failed last hop gets a detour at once.
-            assert run_repeated_handover(tmp_path, rows, failed_link, None)[0] == 1
-        leaders = run_repeated_handover(tmp_path, rows, failed_link)
-        assert leaders
-    assert 1 in leaders[:2]
 
 
 @mark_known_issue("a release rests on the owner's last report, so later damage loses the tile")

@@ -8,7 +8,11 @@ from orbital_rebalancer.simulation.results import run_seed
 SEEDS = range(FIRST_BUDGET_SEED, FIRST_BUDGET_SEED + 8 * len(BUDGET_OVERRIDES))
 EXPECTED_COVERAGE = {
     *(f"fault.{kind}" for kind in ("role_kill", "coordinator_kill", "relay_rollback", "extension")),
-    *(f"seeds.{feature}" for feature in ("finish_infeasible", "finish_reached", "lost_round")),
+    *(
+        f"seeds.{feature}"
+        for feature in ("finish_infeasible", "finish_reached", "lost_round", "fork")
+    ),
+    "allowance_loads",
 }
 
 

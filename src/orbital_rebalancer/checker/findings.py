@@ -22,7 +22,7 @@ _CODES = {
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
     "contribution-not-sent",
     "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat "
-    "budget-exceeded",
+    "budget-exceeded unmetered-debit",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
     "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
     "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap "

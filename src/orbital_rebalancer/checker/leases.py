@@ -31,7 +31,12 @@ class LeaseCheck:
     """A bundle holds the chain that it names, if its origin knew it when the first parcel left."""
 
     def __init__(
-        self, log: LogReplay, history: History, bundles: BundleCheck, overhead_s: float, findings: Findings
+        self,
+        log: LogReplay,
+        history: History,
+        bundles: BundleCheck,
+        overhead_s: float,
+        findings: Findings,
     ) -> None:
         """overhead_s is ground.round_overhead_s. Before format 8, most checkpoints omitted it."""
         self._overhead_s = overhead_s if log.genesis.format_version >= 8 else 0.0
@@ -214,7 +219,7 @@ class LeaseCheck:
             message = f"version {subject} is committed before {checkpoint.bundle!r} has arrived"
             self._bundles.report_absent("commit-before-arrival", message, start_s, version.time_s)
         elif bundle.find_completion_s(self._ground) + self._overhead_s > version.time_s:
-            message = f"version {subject} is committed within ground.round_overhead_s of its arrival"
+            message = f"version {subject} follows its arrival by under ground.round_overhead_s"
             self._findings.add_violation("uncharged-ground-time", message)
         elif bundle.departure_s < start_s - TIME_TOLERANCE_S or not self._has_state(
             bundle.origin, version.state.round_epoch, bundle.departure_s

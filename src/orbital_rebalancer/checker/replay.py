@@ -7,6 +7,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
 from orbital_rebalancer.checker.charges import check_charges, compute_nominal_ratio
@@ -15,7 +16,6 @@ from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.custody import Custody, CustodyContext
 from orbital_rebalancer.checker.energy import (
-    ENERGY_TOLERANCE_WH,
     DebitSummary,
     EnergyCheck,
     merge_summaries,
@@ -75,7 +75,8 @@ class Replay:
         self._traffic = Traffic(log, history, findings)
         nominal_ratio = compute_nominal_ratio(scenario, log)
         self._bundles = BundleCheck(log, history, contacts, nominal_ratio, findings)
-        self._leases = LeaseCheck(log, history, self._bundles, findings)
+        overhead_s = scenario.ground.round_overhead_s
+        self._leases = LeaseCheck(log, history, self._bundles, overhead_s, findings)
         self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
         self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
 
@@ -92,6 +93,7 @@ class Replay:
         """
         log, history, findings = self._log, self._history, self._findings
         contacts, summaries = self._contacts, []
+        budget = BudgetCheck(self._world, log, history, findings)
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(
             self._check_satellites, verified, {item.satellite: item for item in inventories}
@@ -117,6 +119,7 @@ class Replay:
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)
+            budget.check_charges()
             for batch_findings, summary in results:
                 findings.merge_findings(batch_findings)
                 summaries.append(summary)
@@ -125,10 +128,8 @@ class Replay:
             message = "the Genesis entry has an archive, but ground.archive is false"
             findings.add_violation("restored-without-archive", message)
         check_checksum_sums(log, history, verified.stores, findings)
-        debited_wh, budget_wh = total.debited_wh, self._scenario.training.energy_budget_wh
-        if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
-            message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
-            findings.add_violation("budget-exceeded", message)
+        if (budget_wh := self._scenario.training.energy_budget_wh) is not None:
+            budget.check_total(total.debited_wh, budget_wh)
         return total
 
     def compute_charged_margin(self) -> float:

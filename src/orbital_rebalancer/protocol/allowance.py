@@ -34,7 +34,7 @@ def admit_allowance_load(
     if not is_in_epoch or _sum_energy_wh(extended.allowance_loads) > header.allowance_wh:
         return None
     debited = admit_loads(energy, extended, "", [load], account.time_s)
-    # The plan's Debited event covers the load, so it is no debit outside a plan.
+    # Both fields serve the calls of the time service, and this debit belongs to a plan.
     return debited and replace(
         debited, clock_s=account.clock_s, load_starts_s=account.load_starts_s
     )

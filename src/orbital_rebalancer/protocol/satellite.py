@@ -19,7 +19,6 @@ from orbital_rebalancer.base.ranges import (
 )
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import (
-    Debit,
     Load,
     add_reservation,
     admit_actions,
@@ -127,7 +126,6 @@ class Execution:
     """The waits that remain before a satellite reports."""
 
     plan: PlanMessage
-    debit: Debit
     previous_account: Account | None
     owned: Ranges
     trainable: Ranges
@@ -301,13 +299,13 @@ class SatelliteMachine:
 
         The report states the rest as unused, so this must precede it.
         """
-        plan, debit, energy = execution.plan, execution.debit, self._config.energy
+        plan, energy = execution.plan, self._config.energy
         assert self._account is not None, "the plan is debited"
         account = admit_allowance_load(energy, self._account, plan.header, load)
         if account is None or not (yield from self._save_account(account, load[0])):
             return False
-        loads = debit.loads + account.allowance_loads
-        yield Record(Debited(self.satellite, *plan.tag[1:], debit.level_wh, debit.admission, loads))
+        key = f"allowance {plan.tag.epoch} {account.allowance_loads.index(load)}"
+        yield Record(LoadDebited(self.satellite, key, [load]))
         return True
 
     def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
@@ -473,7 +471,6 @@ class SatelliteMachine:
         child_hops = [hop for hop in inbound if hop.kind == HopKind.REDUCE]
         return Execution(
             plan=plan,
-            debit=debit,
             previous_account=previous_account,
             owned=owned,
             trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,

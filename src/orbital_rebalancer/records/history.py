@@ -112,10 +112,13 @@ class BundleReceived(HistoryEvent, frozen=True):
 
 
 class LoadDebited(SatelliteEvent, frozen=True):
-    """The debit for a parcel or a standby's step is durable. Equal events are one debit."""
+    """A debit for an action that no plan lists is durable. Equal events are one debit."""
 
     key: str
-    """One of "send BUNDLE.INDEX at TIME_S", "receive BUNDLE.INDEX at TIME_S" and "step EPOCH"."""
+    """For a parcel, "send BUNDLE.INDEX at TIME_S" or "receive BUNDLE.INDEX at TIME_S".
+
+    "step EPOCH" for a standby's step, and "allowance EPOCH INDEX" for a load of an allowance.
+    """
     loads: list[tuple[float, float, float]]
     """(start_s, end_s, power_w)"""
 

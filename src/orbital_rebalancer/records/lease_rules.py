@@ -13,4 +13,4 @@ HEARTBEAT_INTERVAL_SHARE = 0.1
 FINAL_REPORT_COUNT = 2
 """A leader leaves the energy for this many final reports in training.energy_budget_wh."""
 MESSAGE_BUDGET_SHARE = 0.01
-"""It also leaves this share of the budget, for the last heartbeats and notices."""
+"""It also leaves this share of the budget, for the last heartbeats and the ground's answers."""

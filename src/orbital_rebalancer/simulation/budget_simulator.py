@@ -1,5 +1,6 @@
 """A seeded run in orbit under training.energy_budget_wh, which may be extended once."""
 
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import (
@@ -10,6 +11,7 @@ from orbital_rebalancer.records.history import (
     HostStopped,
 )
 from orbital_rebalancer.records.log import Continuation, Finish
+from orbital_rebalancer.simulation.allowance_users import AllowancePlanner
 from orbital_rebalancer.simulation.orbit_jobs import (
     AMPLE_BUDGET_WH,
     BUDGET_OVERRIDES,
@@ -24,6 +26,7 @@ BUDGET_FAULT_RATES = ORBIT_FAULT_RATES | {
     "relay_rollback": 0.001,
     "coordinator_kill": 0.4,  # per role_kill
 }
+ALLOWANCES_WH = 0.0, 0.005, 0.05
 TARGET_PROBABILITY = 0.3
 """The share of the seeds with a binding budget that reach the target, with surplus rounds."""
 
@@ -40,6 +43,9 @@ class BudgetSimulation(OrbitSimulation):
             self._rotating_planner.settings = tuple(initial_settings.items())
         self._is_ample = self._extended_job.scenario.training.energy_budget_wh == AMPLE_BUDGET_WH
         self._is_accurate |= not self._is_ample and self.rng.random() < TARGET_PROBABILITY
+
+    def _build_planner(self) -> EpochPlanner:
+        return AllowancePlanner(super()._build_planner(), self.rng.choice(ALLOWANCES_WH))
 
     def _update_phase(self, step: int) -> bool:
         if self._is_extension_due:

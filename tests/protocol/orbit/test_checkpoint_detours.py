@@ -1,4 +1,4 @@
-"""Under a budget that pays for no retry, checkpoints avoid the link on which one was dropped."""
+"""Under a budget, checkpoints take a detour around a failed link."""
 
 import pytest
 from orbit_support import (

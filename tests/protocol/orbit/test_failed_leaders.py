@@ -287,7 +287,7 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     job = build_mesh_job(tmp_path, **settings)
     cluster = run_job(job, [build_fault("crash", (1,), 30, 9000)], successors={2: 1})
     successions = [(item.leader, item.cause) for item in list_records(cluster, Succession)]
-    leader = find_expected_leader(cluster) if has_equal_rates and not budget_wh else 0
+    leader = find_expected_leader(cluster) if has_equal_rates else 0
     assert successions[:2] == [(0, "lease"), (leader, "handover")]
     assert list_holders(cluster) == [0]
     assert sum(commit.round is not None for commit in list_records(cluster, Commit)) > 3
@@ -369,3 +369,23 @@ def run_repeated_handover(directory, rows, failed_link, budget_wh=100):
 def test_second_handover_does_not_wait_for_a_late_detour(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
     assert run_repeated_handover(tmp_path, rows, (0, 1))[:2] == [0, 0]
+
+
+def list_direct_rows(rate_bps):
+    rows = [f"sat0,sat1,0,9000,{rate_bps}", "sat2,sat3,0,9000,1e7"]
+    return rows + [f"sat{index},sat2,0,9000,{rate_bps / 2}" for index in (0, 1)]
+
+
+def list_relayed_rows(failed_link):
+    rows = ["sat0,sat2,0,9000,1e7", "sat1,sat2,0,9000,1e7"]
+    return rows + [f"sat{index},sat3,0,9000,5e6" for index in failed_link]
+
+
+@pytest.mark.parametrize(
+    ("rows", "failed_link"),
+    [(list_direct_rows(rate_bps), (0, 1)) for rate_bps in (1e7, 1e9)]
+    + [(list_relayed_rows(link), link) for link in ((0, 2), (1, 2))],
+    ids=["several_parcels", "one_parcel", "first_hop", "hop_of_the_relay"],
+)
+def test_handover_under_a_budget_avoids_the_failed_link(tmp_path, rows, failed_link):
+    assert 1 in run_repeated_handover(tmp_path, rows, failed_link)[:2]

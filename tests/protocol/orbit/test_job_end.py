@@ -23,8 +23,7 @@ PASSES = ["gs0,sat0,0,10,1e8", "gs0,sat0,200,9000,1e8"]
 def extend_job(cluster, job, planner=None):
     """Reopen the finished job with the settings of job, and run it to its end."""
     log = cluster.leader._log
-    debited_wh = sum_debited_wh(cluster.events)
-    handler = log.append_record(Continuation(previous_hash=log.head_hash, debited_wh=debited_wh))
+    handler = log.append_record(Continuation(previous_hash=log.head_hash))
     run_effects(handler, cluster._execute_leader_effect)
     cluster.job = job
     cluster.leader_config = dataclasses.replace(
@@ -59,7 +58,7 @@ def test_later_horizon_delivers_the_undelivered_rounds(tmp_path, budget_wh, hori
     committed, finish = cluster.leader.committed, list_records(cluster, Finish)[-1]
     assert committed.round_count == count_rounds(cluster)
     if budget_wh == 3:
-        assert (finish.status, committed.reserved_wh) == ("infeasible", 0)
+        assert (finish.status, committed.lease_holder) == ("infeasible", None)
     else:
         assert (finish.status, committed.version_s > 350) == ("horizon", True)
     assert get_violation_codes(cluster) == set()
@@ -103,7 +102,7 @@ def test_budget_that_is_added_later_counts_the_steps_of_the_standbys(tmp_path):
     settings = {"planner.policy": "none", "training.flops": 2e7}
     cluster = run_job(build_mesh_job(tmp_path, **settings), standbys=(1, 2))
     debited_wh = sum_debited_wh(cluster.events)
-    assert debited_wh > cluster.leader.committed.spent_wh + 0.5
+    assert debited_wh > sum(commit.energy_wh for commit in list_records(cluster, Commit)) + 0.5
     settings |= {"training.horizon_s": 400, "training.energy_budget_wh": debited_wh + 2}
     extend_job(cluster, build_mesh_job(tmp_path, **settings))
     assert debited_wh + 0.5 < sum_debited_wh(cluster.events) <= debited_wh + 2

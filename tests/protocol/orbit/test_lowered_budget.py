@@ -13,10 +13,7 @@ from orbit_support import (
 )
 from protocol.orbit.test_job_end import extend_job
 
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.log import Plan
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
 FAULTS = [build_fault("partition", (0, 1), 15, 9000)]
@@ -33,7 +30,7 @@ def build_job(directory, horizon_s, budget_wh):
 def test_revoked_leader_does_not_spend_a_lowered_budget(tmp_path, previous_wh):
     cluster = run_job(build_job(tmp_path, FIRST_HORIZON_S, previous_wh), FAULTS)
     assert cluster.leader.committed.lease_holder is None
-    assert {plan.lease for plan in list_records(cluster, Plan)[-2:]} == {1, 3}
+    assert len({plan.schedule.leader for plan in list_records(cluster, Plan)[-2:]}) == 2
     round_count = cluster.leader.committed.round_count
     extend_job(cluster, replace(build_job(tmp_path, 2000, BUDGET_WH), faults=FAULTS))
     assert cluster.leader.committed.round_count > round_count
@@ -41,12 +38,14 @@ def test_revoked_leader_does_not_spend_a_lowered_budget(tmp_path, previous_wh):
     assert get_violation_codes(cluster) == set()
 
 
-def test_budget_of_an_unfinished_run_with_a_reservation_cannot_be_lowered(tmp_path):
+def test_budget_is_lowered_while_two_leases_train(tmp_path):
     cluster = build_cluster(build_job(tmp_path, 2000, 100), FAULTS)
-    while cluster.leader.committed.lease < 2:
+    while cluster.leader.committed.lease < 3:
         assert cluster.run_step()
-    previous = {"training.horizon_s": 2000, "training.energy_budget_wh": 100}
-    payloads = [entry.payload for entry in cluster.log.read_entries()]
-    job = build_job(tmp_path, 2000, BUDGET_WH)
-    with pytest.raises(InputError, match="ended leases may still spend"):
-        require_feasible_limits(job, RunDirectory(tmp_path), 0, previous, {}, payloads)
+    cluster.job = job = replace(build_job(tmp_path, 2000, BUDGET_WH), faults=FAULTS)
+    cluster.leader_config = replace(cluster.leader_config, scenario=job.scenario)
+    cluster.restart_job()
+    while cluster.run_step():
+        pass
+    assert BUDGET_WH - 0.5 < sum_debited_wh(cluster.events) <= BUDGET_WH
+    assert get_violation_codes(cluster) == set()

@@ -1,4 +1,4 @@
-"""A leader learns its highest limit, even if one notice costs much of the energy budget."""
+"""A job ends or reaches its target, even if one notice costs much of the energy budget."""
 
 from itertools import combinations
 
@@ -73,14 +73,14 @@ def test_unaffordable_probe_does_not_revoke_the_lease(tmp_path):
         pytest.param(["gs0,sat0,0,30,1e6,1e9,0", "sat0,gs1,30,50000,1e9,0,0"], id="ended"),
     ],
 )
-def test_leader_gets_its_highest_limit_before_the_uplink_slows_or_ends(tmp_path, station_rows):
+def test_leader_spends_the_budget_after_the_uplink_slows_or_ends(tmp_path, station_rows):
     summary = run_scenario(tmp_path, station_rows, None, budget_wh=1, target_accuracy=0.9)
     assert summary["outcome"] == "infeasible"
     assert "training.energy_budget_wh" in summary["reason"]
     assert 0.85 < summary["energy_wh"] <= 1
 
 
-def test_grant_on_the_last_uplink_states_the_highest_limit(tmp_path):
+def test_leader_spends_the_budget_without_any_notice(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)]
     rows += ["gs0,sat0,0,20,1e9,0", "sat0,gs0,25,9000,1e9,0"]
     settings = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
@@ -90,20 +90,22 @@ def test_grant_on_the_last_uplink_states_the_highest_limit(tmp_path):
     assert 0.85 < sum_debited_wh(cluster.events) <= 1
 
 
-def test_last_affordable_notice_is_sent_again_after_a_link_drop(tmp_path):
+def test_costly_notices_and_a_link_drop_leave_the_energy_for_the_target(tmp_path):
     fault_row = "70,link_drop,gs0;sat0,9"
     summary = run_scenario(tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1, target_accuracy=0.4)
     assert summary["reached_target"]
     assert summary["energy_wh"] + summary["energy_after_target_wh"] <= 1
 
 
-def test_reason_at_the_horizon_names_a_budget_that_covers_no_probe(tmp_path):
-    fault_row = "85,crash,sat0,9000"
-    summary = run_scenario(tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1, target_accuracy=0.9)
-    assert "training.energy_budget_wh = 1 covers no further notice to sat0" in summary["reason"]
+@pytest.mark.parametrize("uplink_bps", [3e3, 1e3])
+def test_lost_leader_without_energy_for_a_probe_ends_the_job(tmp_path, uplink_bps):
+    rows, fault_row = [f"gs0,sat0,0,50000,{uplink_bps},1e9,0"], "85,crash,sat0,9000"
+    summary = run_scenario(tmp_path, rows, fault_row, budget_wh=1, target_accuracy=0.9)
+    assert summary["outcome"] == "infeasible"
+    assert "training.energy_budget_wh = 1 is exhausted" in summary["reason"]
 
 
-def test_brief_slow_uplink_does_not_release_the_whole_budget(tmp_path):
+def test_probe_waits_for_the_end_of_a_brief_slow_uplink(tmp_path):
     passes = "gs0,sat{},0,15,1e6", "gs1,sat{},15,60,300", "gs0,sat{},100,50000,1e6"
     rows = [f"{row.format(index)},1e9,0" for row in passes for index in range(4)]
     fault_row = "40,wipe_disk,leader,1"

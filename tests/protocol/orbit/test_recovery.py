@@ -310,9 +310,10 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
         for item in (cluster, reference)
     )
     assert leases == expected_leases
-    assert [holder for holder, _ in leases] == [0, None, 2, None]
+    assert [holder for holder, _ in leases] == [0, None, 2]
     committed, expected = cluster.leader.committed, reference.leader.committed
-    assert (committed.spent_wh, committed.reserved_wh) == (expected.spent_wh, expected.reserved_wh)
+    assert committed.spent_wh == expected.spent_wh
+    assert cluster.leader._log.meter.charged_wh == reference.leader._log.meter.charged_wh <= 2
 
 
 def test_lease_can_return_to_the_ground_after_every_round(job):
@@ -354,19 +355,17 @@ def test_fault_is_armed_again_if_a_new_time_service_goes_back():
     assert schedule.begin_attempt(0, 10, 10, {}, is_led_by_ground=False).paused == {0}
 
 
-@pytest.mark.parametrize(("is_reply_lost", "expected_leader"), [(True, 1), (False, 0)])
-def test_failed_handover_leaves_one_leader_under_a_budget(
-    tmp_path, monkeypatch, is_reply_lost, expected_leader
-):
+def test_handover_that_arrives_twice_stays_within_the_budget(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, TimeService, "_await_arrival")
     def lose_reply(original, self, node, target):
         reply = yield from original(self, node, target)
         return None if target == 1 else reply
 
-    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 8, "training.horizon_s": 30})
-    faults = [] if is_reply_lost else [build_fault("pause", (1,), 5, 100)]
-    successions = list_records(run_job(job, faults, successors={2: 1}), Succession)
-    assert [entry.leader for entry in successions if entry.cause == "handover"] == [expected_leader]
+    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2, "training.horizon_s": 400})
+    cluster = run_job(job, successors={2: 1})
+    assert sum(entry.cause == "handover" for entry in list_records(cluster, Succession)) == 2
+    assert "is exhausted" in list_records(cluster, Finish)[0].reason
+    assert get_violation_codes(cluster) == set()
 
 
 def test_parcel_tells_a_satellite_without_a_gauge_which_plans_have_begun(job):

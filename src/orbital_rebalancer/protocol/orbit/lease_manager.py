@@ -34,6 +34,7 @@ from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fra
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 
@@ -72,6 +73,10 @@ class LeaseState(msgspec.Struct):
     """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
     uplink_wh: float = 0.0
     """See Notice."""
+    answer_wh: float = 0.0
+    """The part of uplink_wh for answers to routine heartbeats."""
+    probe_deadline_s: float = math.inf
+    """Until then, a probe that would exceed the budget waits for a cheaper route."""
     evaluations: list[tuple[float, str, tuple[int, ...]]] = []
     """In arrival order, (arrival, bundle, keepers) of the reports that the ground has not handled.
 
@@ -90,6 +95,7 @@ class LeaseManager:
 
     def __init__(self, config: LeaderConfig, log: GroundLog) -> None:
         self._config, self._log, self._training = config, log, config.scenario.training
+        self._budget_wh = self._training.energy_budget_wh or math.inf
         self._overhead_s = config.scenario.ground.round_overhead_s
         self.min_end_s = 0.0
         """Set by the time service. Only the horizon or a table's end closes the lease earlier."""
@@ -284,6 +290,7 @@ class LeaseManager:
                     bundle.leader if due_s >= state.due_s or state.probes else state.leader
                 )
                 state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
+                state.probe_deadline_s = math.inf
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = bundle
@@ -310,7 +317,7 @@ class LeaseManager:
             return False
         horizon_s, budget_wh = report.stop_limits
         if report.stop[1].startswith(EPOCH_NEED_PREFIX):
-            return (self._training.energy_budget_wh or math.inf) > budget_wh
+            return self._budget_wh > budget_wh
         return report.stop[0] == "horizon" and self._training.horizon_s > horizon_s
 
     def _accept_return(self, report: Report) -> None:
@@ -407,7 +414,7 @@ class LeaseManager:
                 return (yield from self._end_lease())
             yield from self._send_probe()
         for leader in state.unanswered:
-            yield from self._send_notice(leader, needs_reply=False)
+            yield from self._answer_leader(leader)
         state.unanswered = []
         return (yield from self._save_state())
 
@@ -454,12 +461,19 @@ class LeaseManager:
         self._state.uplink_wh += routing.energy_wh
         return replace(notice, uplink_wh=self._state.uplink_wh)
 
-    def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
-        """Return the planned arrival, which is infinite without a route."""
-        notice = replace(self._build_notice(), needs_reply=needs_reply)
+    def _can_afford(self, routing: Routing) -> bool:
+        """Whether the budget covers routing, as far as the ground knows the spending."""
+        return self._log.committed.spent_wh + routing.energy_wh <= self._budget_wh
+
+    def _answer_leader(self, leader: int) -> Effects[None]:
+        """A routine answer only informs the leader, so those get MESSAGE_BUDGET_SHARE at most."""
+        state, notice = self._state, self._build_notice()
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
+        if self.is_leased and leader == state.leader and not (state.is_stopping or state.waiting):
+            if state.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self._budget_wh:
+                return
+            state.answer_wh += routing.energy_wh
         self._courier.post_bundle(leader, self._add_uplink(notice, routing), routing)
-        return routing.arrival_s
 
     def _compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
         """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
@@ -471,8 +485,14 @@ class LeaseManager:
     def _send_probe(self) -> Effects[None]:
         """A probe counts once it has left. Without a station, the lease stays."""
         state, time_s = self._state, self._courier.time_s
-        arrival_s = yield from self._send_notice(state.leader, needs_reply=True)
-        timeout_s = yield from self._compute_reply_timeout_s(arrival_s)
+        notice = replace(self._build_notice(), needs_reply=True)
+        routing = yield from self._courier.route_bundle(state.leader, notice, self._log.committed)
+        state.probe_deadline_s = min(state.probe_deadline_s, time_s + self._training.contact_wait_s)
+        if time_s < state.probe_deadline_s and not self._can_afford(routing):
+            state.due_s = time_s + compute_heartbeat_interval_s(time_s)
+            return
+        self._courier.post_bundle(state.leader, self._add_uplink(notice, routing), routing)
+        timeout_s = yield from self._compute_reply_timeout_s(routing.arrival_s)
         if timeout_s == math.inf:
             state.is_probed = True
             return
@@ -539,7 +559,6 @@ class LeaseManager:
         holder = self._config.genesis.node_names[self._state.leader]
         if not routing.routes:
             return f"the contacts cannot carry the lease and its model to {holder}"
-        spent_wh = self._log.committed.spent_wh + routing.energy_wh
-        if spent_wh > (self._training.energy_budget_wh or math.inf):
+        if not self._can_afford(routing):
             return f"{GRANT_NEED_PREFIX} {holder} needs {routing.energy_wh:.4g} Wh"
         return None
