@@ -140,6 +140,12 @@ def version_uncommitted_round(run):
 @expect_code("commit-before-arrival")
 def commit_checkpoint_early(run):
     delivery, _ = find_checkpoint(run)
+    run.edit_record(delivery, time_s=delivery.time_s - run.scenario.ground.round_overhead_s - 0.01)
+
+
+@expect_code("uncharged-ground-time")
+def commit_checkpoint_before_its_evaluation(run):
+    delivery, _ = find_checkpoint(run)
     run.edit_record(delivery, time_s=delivery.time_s - 0.01)
 
 

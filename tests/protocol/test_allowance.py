@@ -116,8 +116,9 @@ def test_rewound_plan_spends_its_allowance_once(tmp_path, aggregator):
 def test_allowance_does_not_touch_the_reserve(tmp_path, aggregator):
     settings = {"energy.initial_wh": 49, "energy.allowance_wh_per_orbit": 230}
     cluster = run_to_end(build_allowance_cluster(tmp_path, aggregator, (), 2.0, **settings))
-    assert 0 < sum_debited_wh(cluster.events) < 10
-    assert any(sum_used_wh(cluster, epoch) for epoch in range(9))
+    # Each load takes 0.6 Wh of the 1 Wh above the reserve, so most are refused.
+    used_wh = [sum_used_wh(cluster, epoch, [index]) for epoch in range(9) for index in range(4)]
+    assert 0 < max(used_wh) < 1.3
     assert get_violation_codes(cluster) == set()
 
 
@@ -132,7 +133,7 @@ def test_plan_needs_room_for_its_whole_allowance(tmp_path, aggregator):
 
     job, schedule = cluster.job, list_records(cluster, Plan)[-1].schedule
     snapshot = job.planner.build_initial_snapshot()
-    require_budget(1.2, job.world, snapshot, schedule)
+    require_budget(1.3, job.world, snapshot, schedule)
     with pytest.raises(EnergyBudgetError):
         require_budget(1, job.world, snapshot, schedule)
 

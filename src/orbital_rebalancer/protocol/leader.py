@@ -11,7 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError
 from orbital_rebalancer.planning.leadership import build_idle_schedule
-from orbital_rebalancer.planning.spending import EnergyBudgetError
+from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX, EnergyBudgetError
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     ConflictError,
@@ -45,6 +45,7 @@ from orbital_rebalancer.protocol.messages import (
     Tag,
 )
 from orbital_rebalancer.protocol.orbit.journal import ServiceJournal
+from orbital_rebalancer.protocol.orbit.lease_manager import GRANT_NEED_PREFIX
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.protocol.plan_parts import build_parts, list_hops
 from orbital_rebalancer.protocol.stopping import Stop
@@ -124,6 +125,8 @@ class Leader:
                     yield from self._run_epoch()
             except DivergenceError as error:
                 yield from self._append_finish(("diverged", str(error)))
+            except EnergyBudgetError as error:
+                yield from self._append_finish(self._build_budget_stop(error.need))
             except InfeasibleError as error:
                 yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._log.finish
@@ -148,12 +151,19 @@ class Leader:
         yield JoinBackground()
         yield from service.run_events()
         if service.manager.is_leased:
-            return service.manager.build_horizon_stop()
+            return self._stopping.find_deadline_stop(math.inf)
         log.committed = replace(log.committed, epoch=log.journal.epoch)
         stop = service.manager.find_stop()
         if stop is None or self._stopping.has_result or self._stopping.awaits_only_tiles:
             return None
+        if stop[1].startswith((EPOCH_NEED_PREFIX, GRANT_NEED_PREFIX)):
+            return self._build_budget_stop(stop[1])
         return self._stopping.find_deadline_stop(math.inf) if stop[0] == "horizon" else stop
+
+    def _build_budget_stop(self, need: str) -> Stop:
+        """The reason states the meter's reading, of which a planner has only an estimate."""
+        reason = need if self._log.meter is None else self._log.meter.describe_exhaustion(need)
+        return self._stopping.plateau or self._stopping.build_stop("infeasible", reason)
 
     def _append_finish(self, stop: Stop) -> Effects[None]:
         status, reason = stop

@@ -68,6 +68,10 @@ class StoppingRule:
         return self.is_restoring or self._plateau is not None
 
     @property
+    def plateau(self) -> Stop | None:
+        return self._plateau
+
+    @property
     def awaits_only_tiles(self) -> bool:
         """Whether the next epoch only polls and restores: after the target, or without any tile."""
         committed = self._committed

@@ -104,12 +104,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     """Set in the first plan of an epoch that trains."""
     delivered_epoch: int | None = None
     """Set by a leader in orbit. Read it with get_delivered_epoch."""
-    lease: int = 0
-    lease_energy_wh: tuple[float, float] = (0.0, 0.0)
-    """Set by a leader in orbit: its lease, and the energy of all its plans before and with this.
-
-    A leader whose disk lacks some of those plans charges them from the difference.
-    """
 
     def get_delivered_epoch(self) -> int:
         """Return the last epoch that the leader knows to be committed or abandoned for good."""
@@ -192,7 +186,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The satellite that wrote this entry. Its levels are estimates, and its model is None."""
     round: RoundOutcome | None = None
     bundle_energy_wh: float = 0.0
-    """The most that bundles and undone plans have spent since the last commit."""
+    """The leader's estimate of what its bundles and standbys have spent since the last commit."""
     returns: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of missing tiles that pass to a satellite with an intact copy."""
     truncated_reports: tuple[int, ...] = ()
@@ -280,9 +274,7 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True, tag="delivery"):
     parts: dict[str, bytes | None] = {}
     """What changed in the ground's timers and parcels. None deletes a part."""
     energy_wh: float = 0.0
-    """Newly known spending outside the chain: notices, and what a lease has spent uncommitted."""
-    reserved_wh: float | None = None
-    """What leases may spend beyond what is known. None leaves it unchanged."""
+    """The ground's estimate of new spending outside the chain: its bundles, and a final report."""
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]
@@ -313,11 +305,6 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
 
     format_version: int = FORMAT_VERSION
     previous_hash: bytes
-    debited_wh: float = 0.0
-    """Under a budget, the debits in the history. Leases without a limit have not counted theirs.
-
-    It omits those of an open epoch of the ground, which its commit charges.
-    """
     polls_satellites: bool = True
     """False if the job is reopened only to copy model files, so that no epoch follows."""
 

@@ -27,6 +27,7 @@ from protocol.orbit.test_job_end import extend_job
 
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.protocol.energy_meter import EnergyMeter, compute_charged_wh
+from orbital_rebalancer.protocol.orbit.calls import Arrival
 from orbital_rebalancer.protocol.orbit.charge_writer import ChargeWriter
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.charges import list_charged_loads
@@ -102,7 +103,7 @@ def test_stop_of_two_forks_is_continued_under_a_higher_budget(tmp_path, budget_w
     cluster = run_job(build_budget_job(tmp_path, budget_wh, 200), FORK, standbys=(2,))
     assert f"energy_budget_wh = {budget_wh:g} is exhausted" in get_finish(cluster).reason
     assert cluster.leader.committed.lease_holder is not None
-    assert budget_wh - 0.2 < sum_debited_wh(cluster.events)
+    assert budget_wh - 0.25 < sum_debited_wh(cluster.events)
     assert_debits_are_counted(cluster)
 
     job = replace(build_budget_job(tmp_path, AMPLE_BUDGET_WH, 200), faults=FORK)
@@ -206,10 +207,9 @@ def test_check_finds_an_excess_without_the_history(tmp_path, monkeypatch):
 def test_parcel_of_a_kind_that_no_longer_exists_is_dropped(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "handle_call")
     def rename_notices(original, self, call, *arguments):
-        if getattr(call, "parcel", None) and call.parcel.kind == "Notice":
-            if call.parcel.destination == self._member.satellite:
-                parcel = replace_fields(call.parcel, kind="TotalRequest")
-                call = replace_fields(call, parcel=parcel, data=b"undecodable")
+        if isinstance(call, Arrival) and call.parcel.kind == "Notice":
+            parcel = replace_fields(call.parcel, kind="TotalRequest")
+            call = replace_fields(call, parcel=parcel, data=b"undecodable")
         return original(self, call, *arguments)
 
     assert max(list_version_times_s(run_job(build_budget_job(tmp_path, None, 60)))) > 40

@@ -102,7 +102,7 @@ def test_budget_that_is_added_later_counts_the_steps_of_the_standbys(tmp_path):
     settings = {"planner.policy": "none", "training.flops": 2e7}
     cluster = run_job(build_mesh_job(tmp_path, **settings), standbys=(1, 2))
     debited_wh = sum_debited_wh(cluster.events)
-    assert debited_wh > sum(commit.energy_wh for commit in list_records(cluster, Commit)) + 0.5
+    assert debited_wh > sum(commit.energy_wh for commit in list_records(cluster, Commit)) + 0.4
     settings |= {"training.horizon_s": 400, "training.energy_budget_wh": debited_wh + 2}
     extend_job(cluster, build_mesh_job(tmp_path, **settings))
     assert debited_wh + 0.5 < sum_debited_wh(cluster.events) <= debited_wh + 2

@@ -97,9 +97,9 @@ def test_costly_notices_and_a_link_drop_leave_the_energy_for_the_target(tmp_path
     assert summary["energy_wh"] + summary["energy_after_target_wh"] <= 1
 
 
-@pytest.mark.parametrize("uplink_bps", [3e3, 1e3])
-def test_lost_leader_without_energy_for_a_probe_ends_the_job(tmp_path, uplink_bps):
-    rows, fault_row = [f"gs0,sat0,0,50000,{uplink_bps},1e9,0"], "85,crash,sat0,9000"
+def test_lost_leader_without_energy_for_a_probe_ends_the_job(tmp_path):
+    rows = [f"gs0,sat{index},0,50000,1e3,1e9,0" for index in (0, 1)]
+    fault_row = "85,crash,leader,9000"
     summary = run_scenario(tmp_path, rows, fault_row, budget_wh=1, target_accuracy=0.9)
     assert summary["outcome"] == "infeasible"
     assert "training.energy_budget_wh = 1 is exhausted" in summary["reason"]

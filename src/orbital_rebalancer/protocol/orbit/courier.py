@@ -258,7 +258,7 @@ class Courier:
             # Nobody trains until it arrives, and the destination may be down.
             may_retry &= parcel.is_handover
             may_retry &= len(parcel.avoided_contacts) < MAX_HANDOVER_DETOUR_COUNT
-            max_hop_s = HANDOVER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
+            max_hop_s = _compute_max_detour_hop_s(call)
         if may_retry:
             rerouted = yield from self._reroute_parcel(parcel, call, max_hop_s)
             if rerouted is not None:
@@ -316,9 +316,13 @@ class Courier:
             self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
         )
         routing: Routing = yield AskService(request)
-        if not routing.routes and self.node == self._ground and nodes != parcel.avoided_nodes:
-            nodes = parcel.avoided_nodes  # the station may have failed, and not the relay
-            routing = yield AskService(replace(request, avoided_nodes=nodes))
+        may_blame_link = self.node == self._ground or parcel.is_handover
+        if not routing.routes and nodes != parcel.avoided_nodes and may_blame_link:
+            nodes = parcel.avoided_nodes  # the station or the link may have failed, not the relay
+            if parcel.is_handover:
+                contacts, max_hop_s = contacts + parcel.route[:1], _compute_max_detour_hop_s(call)
+            request = replace(request, avoided_nodes=nodes, avoided_contacts=contacts)
+            routing = yield AskService(request)
         if not routing.routes:
             return None
         if routing.arrival_s > ready_s + max_hop_s * len(routing.routes[0]):
@@ -338,6 +342,10 @@ class Courier:
 
 def _sum_durations_s(segments: Segments) -> float:
     return sum(end_s - start_s for start_s, end_s in segments)
+
+
+def _compute_max_detour_hop_s(call: Acknowledge) -> float:
+    return HANDOVER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
 
 
 def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float) -> Parcel:

@@ -175,16 +175,13 @@ class LeaseManager:
         return self.is_leased and has_passed and (not is_ending or ground_recovery_s > horizon_s)
 
     def find_stop(self) -> Stop | None:
-        """Return why the job ends, if the chain ends with a revocation that implies that."""
-        lease, stop, meter = self._log.head, self._state.stop, self._log.meter
-        if not (stop and isinstance(lease, Lease) and lease.reason == RETURN_REASON):
-            return None
-        if meter and stop[1].startswith((EPOCH_NEED_PREFIX, GRANT_NEED_PREFIX)):
-            return stop[0], meter.describe_exhaustion(stop[1])
-        return stop
+        """Return why the job ends, if the chain ends with a revocation that implies that.
 
-    def build_horizon_stop(self) -> Stop | None:
-        return self._log.stopping.find_deadline_stop(math.inf)
+        A reason that starts with EPOCH_NEED_PREFIX or GRANT_NEED_PREFIX lacks what is spent.
+        """
+        lease = self._log.head
+        is_returned = isinstance(lease, Lease) and lease.reason == RETURN_REASON
+        return self._state.stop if is_returned else None
 
     def _get_due_s(self) -> float:
         """Return when to commit a report, to send a probe, or to end the lease."""

@@ -225,7 +225,6 @@ class OrbitLeader:
             previous_hash=replica.head_hash,
             round=self._server.describe_round(schedule, scenario),
             delivered_epoch=replica.notice.epoch,
-            lease=replica.notice.lease,
         )
 
     def _correct_levels(self) -> CommittedState:
