@@ -10,6 +10,7 @@ from cli_runner import run_command
 from constellation.test_elements import RECORD
 from PIL import Image
 from runs.test_indirect_imports import ALGORITHM, extend_copy, extend_run
+from runs.test_indirect_imports import write_project as write_module_project
 
 from orbital_rebalancer.jobs.manifest import read_manifest
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -206,3 +207,16 @@ def test_edited_setting_in_the_run_directory_is_refused(project):
     path.write_text(text.replace("seed = 0", "seed = 5", 1))
     process = run_command("resume", project / "run", "--set=training.horizon_s=9", exit_status=2)
     assert "seed was 0 and is 5" in process.stderr
+
+
+def test_declared_directory_may_contain_the_run_and_lie_behind_a_link(tmp_path):
+    (real_directory := tmp_path / "real").mkdir()
+    (directory := tmp_path / "link").symlink_to(real_directory)
+    arguments = write_module_project(directory, "")
+    expression = "float(pathlib.Path(__file__).resolve().with_name('rate.txt').read_text())"
+    (directory / "entry.py").write_text("import pathlib" + ALGORITHM.replace("0.05", expression))
+    (directory / "rate.txt").write_text("0.05")
+    run_command("run", *arguments, f'--set=input_files=["{directory}"]', exit_status=3)
+    expected = extend_run(shutil.copytree(directory / "output", tmp_path / "copy"))[0]
+    (directory / "rate.txt").write_text("edited")
+    assert extend_run(directory / "output")[0] == expected

@@ -33,10 +33,12 @@ class CodeRecorder:
 
     @contextmanager
     def record_modules(self) -> Iterator[None]:
-        with tempfile.NamedTemporaryFile(prefix="modules-") as log:
+        with tempfile.TemporaryDirectory() as directory:
+            # A descriptor that stayed open would be taken for one of the user's.
+            (log_path := Path(directory, "events")).touch()
 
             def append_event(path: str, execution: Execution | None, content: bytes) -> None:
-                with open(log.name, "ab", buffering=0) as file:  # A fork may have closed log.
+                with log_path.open("ab", buffering=0) as file:
                     file.write(pickle.dumps((path, execution, content, sys.path)))
 
             def record_execution(execution: Execution) -> None:
@@ -50,7 +52,8 @@ class CodeRecorder:
                 with observe_executions(Observer(record_execution, record_write)):
                     yield
             finally:
-                with suppress(EOFError, pickle.UnpicklingError):  # A fork was killed in a write.
+                # A fork that was killed in a write leaves an incomplete event.
+                with log_path.open("rb") as log, suppress(EOFError, pickle.UnpicklingError):
                     while True:
                         self._apply_event(*pickle.load(log))
 

@@ -37,6 +37,7 @@ class StoredCode:
     ) -> None:
         self._store, self._directory = store, RunDirectory(store.directory.parent)
         self._link_directory, self._relocate_path = link_directory, relocate_path
+        self._run_roots = self._directory.root.absolute(), self._directory.root.resolve()
         self._working_directory = decode_path(code.working_directory)
         self._first_start_ns, self._manifest_version = code.first_start_ns, (0, 0)
         self._links: dict[str, str] = {}
@@ -52,10 +53,12 @@ class StoredCode:
         }
         for index, entry in enumerate(code.declared):
             self._link_declared_files(entry, link_directory / f"declared-{index}")
+        self._declared_base_names = set(map(os.path.basename, self._links))
         self._link_sources(code.sources)
 
     def _list_aliases(self, encoded_path: str) -> set[str]:
-        return {decode_path(encoded_path), self._relocate_path(decode_path(encoded_path))}
+        paths = {decode_path(encoded_path), self._relocate_path(decode_path(encoded_path))}
+        return paths | set(map(os.path.realpath, paths))
 
     def _create_link(self, link: Path, name: str) -> str:
         if not Path(os.path.normpath(link)).is_relative_to(self._link_directory):
@@ -107,6 +110,8 @@ class StoredCode:
         prefix = next(filter(path.startswith, self._directory_prefixes))
         if "/." in f"/{path.removeprefix(prefix)}":  # Hidden files are never stored.
             return None
+        if any(os.path.commonpath([path, root]) in (path, str(root)) for root in self._run_roots):
+            return None  # A declared directory may contain the run.
         return os.path.join(self._links[prefix[:-1]], path.removeprefix(prefix))
 
     def is_stored(self, path: str) -> bool:
@@ -119,7 +124,10 @@ class StoredCode:
             return path
         for base in [""] if os.path.isabs(text) else [os.curdir, self._working_directory]:
             with suppress(FileNotFoundError):  # The working directory may have been deleted.
-                if link := self.find_link(os.path.abspath(os.path.join(base, text))):
+                link = self.find_link(absolute_path := os.path.abspath(os.path.join(base, text)))
+                if link is None and os.path.basename(absolute_path) in self._declared_base_names:
+                    link = self.find_link(os.path.realpath(absolute_path))
+                if link is not None:
                     return os.fsencode(link) if isinstance(path, bytes) else link
         return path
 
