@@ -5,6 +5,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -50,20 +52,31 @@ def _add_warnings(status: dict[str, Any], warnings: list[str]) -> dict[str, Any]
     return status | {"warnings": warnings} if warnings else status
 
 
+def _is_process_running(process_key: list[Any] | None) -> bool:
+    """process_key is a Progress.launcher."""
+    with contextlib.suppress(psutil.Error):
+        if process_key:
+            return bool(psutil.Process(process_key[0]).create_time() == process_key[1])
+    return False
+
+
 def _read_logged_progress(directory: RunDirectory, is_running: bool) -> dict[str, Any]:
-    """A running launcher's progress.json lags only briefly, so its log is not copied from etcd."""
-    from orbital_rebalancer.runs.etcd_snapshot import open_current_log
+    """progress.json is current only once the running launcher has heard from a leader."""
+    from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory, open_current_log
     from orbital_rebalancer.runs.logged_progress import update_progress
 
     progress, errors = read_progress(directory.root), list[InputError]()
+    is_current = is_running and _is_process_running(progress.get("launcher"))
+    progress.pop("launcher", None)
     with contextlib.ExitStack() as stack:
         try:
-            if not is_running:
+            if not is_current and (directory.root / IDENTITY_FILE).exists():
                 directory = stack.enter_context(open_current_log(directory, errors.append))
         except InputError as error:
             errors.append(error)
         if directory.commit_log.exists() and directory.commit_log.stat().st_size:
-            progress = update_progress(directory, progress, is_running)
+            is_live = is_running and not isinstance(directory, SnapshotDirectory)
+            progress = update_progress(directory, progress, is_live)
     if progress and errors:
         warning = f"the log may be ahead of these values: {errors[0]}"
         return progress | {"warnings": [*progress.get("warnings", ()), warning]}

@@ -1,0 +1,26 @@
+"""`status` on one of several hosts never returns to an older model version."""
+
+import signal
+
+from cli_runner import run_json_command, wait_until
+from cluster_support import GATE_EPOCH, HOST_COUNT, stop_launchers
+from etcd_support import SECRET
+
+SETTINGS = {"cluster.standby_count": 2}
+
+
+def test_status_keeps_its_version_while_a_restarted_host_waits(start_host, monkeypatch):
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    launchers = [start_host(index, SETTINGS, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[2].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    launchers[0].advance_to_epoch(GATE_EPOCH + 3)
+    stop_launchers(launchers[:2], signal.SIGKILL)
+    stopped = run_json_command("status", launchers[2].directory)
+    assert (stopped["state"], stopped["epoch"]) == ("stopped", GATE_EPOCH + 3)
+    launcher = start_host(2, SETTINGS)
+    wait_until(lambda: "Waiting for 3 hosts" in launcher.read_stderr())
+    running = run_json_command("status", launcher.directory)
+    assert running["state"] == "running"
+    for key in "model_version", "accuracy", "epoch", "round_count":
+        assert running[key] == stopped[key]
