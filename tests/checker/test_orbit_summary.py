@@ -11,11 +11,15 @@ from checker.test_orbit import SETTINGS as ORBIT_SETTINGS
 from msgspec.structs import replace
 
 from orbital_rebalancer.checker.check import check_run
-from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.checker.run_files import open_log, read_world
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import NOT_DEBITED
+from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs import log_reader
+from orbital_rebalancer.runs.batteries import LevelReplay, build_energy_model
+from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.log_summary import read_summary, summarize_log
 
 
@@ -108,3 +112,17 @@ def test_first_commit_of_a_rewound_plan_is_no_abandoned_round(forked_directory, 
     monkeypatch.setattr(log_reader, "open_log", lambda _: nullcontext((entries, terms)))
     summary = summarize_log(log_reader.LogReader(directory)).build_summary()
     assert summary["abandoned_round_count"] == read_summary(directory)["abandoned_round_count"]
+
+
+def test_battery_levels_omit_the_plans_that_never_reached_a_satellite(forked_directory):
+    directory = RunDirectory(forked_directory)
+    summary = summarize_log(reader := log_reader.LogReader(directory))
+    assert any(admission == NOT_DEBITED for *_, admission in reader.facts.refusals)
+    world, end_s = read_world(directory), summary.mission_time_s
+    loads = read_loads(directory, Debited, LoadDebited)
+    debited = build_energy_model(world).integrate(
+        world.initial_wh, 0.0, end_s, loads[loads["start_s"] < end_s]
+    )
+    levels_wh, min_levels_wh = LevelReplay(directory, world).integrate_until(end_s)
+    assert levels_wh == pytest.approx(debited.end_levels_wh, abs=1e-6)
+    assert min_levels_wh == pytest.approx(debited.min_levels_wh, abs=1e-6)

@@ -10,12 +10,14 @@ import msgspec
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
+from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 ROUND_S = 34
 GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
+_run_hop = TimeService._run_hop
 _execute_effect = LeaderExecutor.execute_effect
 
 
@@ -49,6 +51,22 @@ def execute_effect_before_commit(self, effect):
     return _execute_effect(self, effect)
 
 
+def run_gated_hop(self, node, parcel):
+    """Before one satellite's hop that another soon follows, wait while $HOP_GATE_FILE names it."""
+    path, hop = Path(os.environ["HOP_GATE_FILE"]), self._transmissions[node, parcel]
+    hop_ends = hop.source, hop.target
+    others = [other for other in self._transmissions.values() if other.source not in hop_ends]
+    successor = min(others, key=lambda other: other.due_s, default=hop)
+    has_successor = successor.target not in hop_ends and successor.due_s < hop.due_s + 0.5
+    if node < self._ground and hop.segments and has_successor and not path.exists():
+        path.write_text(str(node))
+        while path.read_text():
+            time.sleep(0.002)
+    return _run_hop(self, node, parcel)
+
+
+if "HOP_GATE_FILE" in os.environ:
+    TimeService._run_hop = run_gated_hop
 if "BLOCKED_COMMIT_EPOCH" in os.environ:
     LeaderExecutor.execute_effect = execute_effect_before_commit
 if "LOG_OUTAGE_FILE" in os.environ:

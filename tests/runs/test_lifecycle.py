@@ -226,6 +226,8 @@ def test_extension_is_refused_if_a_stale_disk_fault_has_lost_its_old_disk(tmp_pa
     settings = write_faults(tmp_path / "faults.csv", rows) | {"training.horizon_s": end_s + 0.01}
     run_to_horizon(directory := tmp_path / "run", settings)
     shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
+    if delay_s < 0:  # 0.3.0 left the last fault pending, so it had no history of its damage.
+        max(directory.glob("history/host-0-*.jsonl")).unlink()
     assert "stale_disk fault at" in assert_refused(directory, 2, *EXTENSION)
     if delay_s > 0:
         option = f"--set=training.horizon_s={end_s + delay_s / 2}"

@@ -17,7 +17,7 @@ def list_bundle_charges(log: LogReplay) -> FloatArray:
 
 
 def list_plan_charges(log: LogReplay, world: WorldRecord) -> FloatArray:
-    """Return the same rows for the plans of all forks, without what was reported as refused."""
+    """Return the same rows for the plans of all forks, without what the log has as refused."""
     admissions = np.zeros((len(log.plans), len(log.genesis.node_names)), np.int8)
     for epoch, attempt, satellite, admission in log.refusals:
         admissions[log.plans[epoch, attempt].plan_index, satellite] = admission

@@ -23,7 +23,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.models import FileReader, ModelCheck
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.chain import get_author, suspends_lease
-from orbital_rebalancer.records.facts import Fact, FactRecord, Inventories
+from orbital_rebalancer.records.facts import Charge, Fact, FactRecord, Inventories
 from orbital_rebalancer.records.log import (
     ChainRecord,
     Commit,
@@ -94,7 +94,7 @@ class LogReplay:
         self.facts: dict[int, FactRecord] = {}
         """By entry index."""
         self.refusals: list[tuple[int, int, int, int]] = []
-        """(epoch, attempt, satellite, admission) of every commit, even a void one."""
+        """(epoch, attempt, satellite, admission) of the inventories and of every commit."""
         self.last_plan: Plan | None = None
         self.final_stores: dict[int, Ranges] | None = None
         """By satellite, the intact tiles in the Inventories entries after last_plan, if any."""
@@ -224,10 +224,24 @@ class LogReplay:
             )
         self.entry_terms.append(term)
 
+    def has_valid_fact_indices(self, fact: FactRecord) -> bool:
+        """Whether the plans and satellites that fact refers to exist."""
+        satellites = []
+        if isinstance(fact, Charge):
+            satellites = [load[0] for load in fact.loads]
+        elif isinstance(fact, Inventories):
+            if any(refusal[:2] not in self.plans for refusal in fact.refusals):
+                return False
+            satellites = [refusal[2] for refusal in fact.refusals]
+            for host in fact.hosts:
+                satellites += *host.satellites, *host.intact["satellite"].tolist()
+        return all(0 <= satellite < self.satellite_count for satellite in satellites)
+
     def add_fact(self, fact: FactRecord, term: int) -> None:
         """Take note of the next entry, which belongs to no chain."""
         self.facts[len(self.entry_terms)] = fact
         if isinstance(fact, Inventories):
+            self.refusals += fact.refusals
             stores = self.final_stores = self.final_stores or {}
             for host in fact.hosts:
                 stores |= {satellite: [] for satellite in host.satellites}
@@ -446,9 +460,9 @@ def replay_log(
                 "entries before it",
             )
             break
-        if isinstance(record, Fact):
+        if isinstance(record, Fact) and log.has_valid_fact_indices(record):
             log.add_fact(record, term)
-        elif log.has_valid_indices(record):
+        elif not isinstance(record, Fact) and log.has_valid_indices(record):
             log.add_entry(record, parent, hashlib.sha256(payload).digest(), term)
         else:
             findings.add_violation("log-malformed", f"log entry {index}: an index is out of range")

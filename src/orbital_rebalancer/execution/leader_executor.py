@@ -117,12 +117,17 @@ class LeaderExecutor:
     def has_queued_events(self) -> bool:
         return bool(self._events)
 
-    def handle_link_failure(self, satellite: int) -> None:
-        """Note that messages to satellite may have been lost."""
+    def pop_link_failures(self, satellite: int) -> list[DeliveryFailure]:
+        """Return the events for add_event, now that messages to satellite may have been lost."""
+        failures = []
         if satellite in self._used_links:
-            self.add_event(DeliveryFailure(self.tag, self._satellite_count, satellite))
+            failures.append(DeliveryFailure(self.tag, self._satellite_count, satellite))
         if call_tag := self._call_tags.pop(satellite, None):
-            self.add_event(DeliveryFailure(call_tag, satellite, None))
+            failures.append(DeliveryFailure(call_tag, satellite, None))
+        return failures
+
+    def handle_link_failure(self, satellite: int) -> None:
+        self._events += self.pop_link_failures(satellite)
 
     def poll_event(self) -> effects.LeaderEvent | None:
         """Return the result of ReceiveEvent, or None if that needs another add_event."""

@@ -56,12 +56,19 @@ class HostInventory(msgspec.Struct, frozen=True):
     """OWNED_RANGE rows of the tiles that passed their checksums, including surplus copies."""
 
 
+Refusal = tuple[int, int, int, int]
+"""(epoch, attempt, satellite, admission), where admission is an Admission or NOT_DEBITED."""
+NOT_DEBITED = 3
+
+
 class Inventories(Fact, frozen=True, kw_only=True, tag="inventories"):
     """Host 0 appends it after a Finish. Each inventory holds until the next Plan."""
 
     hosts: tuple[HostInventory, ...]
     faults: Faults
     """Those that no leader has logged."""
+    refusals: tuple[Refusal, ...] = ()
+    """What satellites did not debit of plans on which no leader received their report."""
 
 
 ChargedLoad = tuple[int, float, float, float]

@@ -93,7 +93,7 @@ class RunDirectory:
 
     @property
     def replicated_debits(self) -> Path:
-        """On host 0 of several, the LoadDebited events that etcd held, as JSON lines."""
+        """In format 7, the LoadDebited events that etcd held for host 0, as JSON lines."""
         return self.root / "replicated-debits.jsonl"
 
     @property

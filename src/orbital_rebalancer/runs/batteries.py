@@ -1,7 +1,7 @@
 """The batteries' levels, from the loads that a run's log has charged on every fork.
 
-A satellite is charged each plan, less what it has reported as refused. The log cannot know what a
-silent satellite refused or never received, so the level of such a satellite is a lower bound.
+A satellite is charged each plan, less what the log knows that it did not debit. Until the run has
+finished, or if its history is lost, the level of a satellite that was silent is a lower bound.
 """
 
 from dataclasses import fields
@@ -12,7 +12,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.records.arrays import LOAD, HopKind
-from orbital_rebalancer.records.log import Admission, Commit, Plan, decode_log_record
+from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.runs.log_guard import read_stored_payloads
@@ -20,7 +20,7 @@ from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
 
 
-def _build_energy_model(world: WorldRecord) -> EnergyModel:
+def build_energy_model(world: WorldRecord) -> EnergyModel:
     names = {field.name for field in fields(EnergyModel)}.intersection(world.__struct_fields__)
     return EnergyModel(
         **{name: getattr(world, name) for name in names},
@@ -45,25 +45,25 @@ def _group_loads(energy: EnergyModel, schedule: Schedule) -> list[RecordArray]:
 
 def _read_charged_loads(directory: RunDirectory, energy: EnergyModel) -> RecordArray:
     """Return the LOAD rows of all plans, bundles and standbys."""
-    facts, groups = LoggedFacts(), dict[tuple[int, int], list[RecordArray]]()
+    facts, groups = LoggedFacts(directory), dict[tuple[int, int], list[RecordArray]]()
     for record in map(decode_log_record, read_stored_payloads(directory)):
         facts.add_record(record)
         if isinstance(record, Plan):
             groups[record.epoch, record.attempt] = _group_loads(energy, record.schedule)
-        elif isinstance(record, Commit):
-            for attempt, satellite, admission in record.refusals:
-                group = groups[record.epoch, attempt]
-                for index in range(Admission(admission)):
-                    group[index] = group[index][group[index]["satellite"] != satellite]
+    facts.add_older_history()
+    for epoch, attempt, satellite, admission in facts.refusals:
+        group = groups[epoch, attempt]
+        for index in range(admission):
+            group[index] = group[index][group[index]["satellite"] != satellite]
     tables = (loads for group in groups.values() for loads in group)
-    return np.concatenate((facts.list_bundle_loads(directory), *tables), dtype=LOAD)
+    return np.concatenate((facts.list_bundle_loads(), *tables), dtype=LOAD)
 
 
 class LevelReplay:
     """Integrates the charged loads over consecutive intervals from time 0."""
 
     def __init__(self, directory: RunDirectory, world: WorldRecord) -> None:
-        self._energy, self._reserve_wh = _build_energy_model(world), world.reserve_wh
+        self._energy, self._reserve_wh = build_energy_model(world), world.reserve_wh
         loads = _read_charged_loads(directory, self._energy)
         self._later_loads, self._active_loads = loads[loads["start_s"].argsort()], loads[:0]
         self._starts_s = self._later_loads["start_s"].copy()

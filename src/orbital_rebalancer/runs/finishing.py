@@ -15,7 +15,6 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.chain import get_author
 from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.history_facts import collect_inventories
 from orbital_rebalancer.runs.log_guard import read_stored_payloads
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
 from orbital_rebalancer.runs.outputs import (
@@ -73,13 +72,12 @@ def _write_host_inventory(job: Job, log: StoppedLog) -> None:
     wait_for_result(Task("the store verification", function, *timeouts_s))
 
 
-def _log_inventories(job: Job, log: StoppedLog) -> None:
+def _log_inventories(log: StoppedLog) -> None:
     """Append the inventories and the faults that host 0 has and its finished log lacks."""
-    facts = LoggedFacts()
+    facts = LoggedFacts(log.directory)
     for record in map(decode_log_record, read_stored_payloads(log.directory)):
         facts.add_record(record)
-    found = collect_inventories(log.directory, job.world.node_names, facts.last_plan)
-    if (inventories := facts.select_unlogged(found)) is not None:
+    if (inventories := facts.collect_unlogged_facts()) is not None:
         log.append_inventories(inventories)
 
 
@@ -87,7 +85,7 @@ def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict
     directory = log.directory
     log.copy_from_etcd()
     _write_host_inventory(job, log)
-    _log_inventories(job, log)
+    _log_inventories(log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

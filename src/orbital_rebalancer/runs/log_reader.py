@@ -26,7 +26,6 @@ from orbital_rebalancer.records.log import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.transfers import ROW_BITS
-from orbital_rebalancer.runs.history_facts import collect_inventories
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
 
 
@@ -95,7 +94,7 @@ class LogReader:
         self.scenario = read_scenario(directory)
         self.genesis = read_genesis(directory)
         self.term_count = 0
-        self.facts = LoggedFacts()
+        self.facts = LoggedFacts(directory)
         self.target_epoch: int | None = None
         self.finish: Finish | None = None
         """None unless it is the last entry."""
@@ -174,7 +173,7 @@ class LogReader:
     def _read_chain(self) -> Iterator[tuple[ChainRecord, float]]:
         """Yield each committed entry with the mission time at which the ground committed it."""
         resolver, time_s, epoch = ChainResolver(), 0.0, 0
-        self.provisional, self.facts = resolver.provisional, LoggedFacts()
+        self.provisional, self.facts = resolver.provisional, LoggedFacts(self.directory)
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
             for _, _, payload in entries:
@@ -199,6 +198,4 @@ class LogReader:
                     elif isinstance(record, Commit) and record.get_round() is not None:
                         self.has_later_round = True
                     yield record, time_s
-        if self.facts.has_older_genesis:
-            names, last_plan = self.genesis.node_names, self.facts.last_plan
-            self.facts.add_inventories(collect_inventories(self.directory, names, last_plan))
+        self.facts.add_older_history()

@@ -15,16 +15,13 @@ import msgspec
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
-from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import Inventories, Limits
+from orbital_rebalancer.records.facts import Fact, FactRecord, Inventories
 from orbital_rebalancer.records.history import (
     Appended,
     Elected,
-    LoadDebited,
 )
 from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
 from orbital_rebalancer.records.log_head import LogHead
@@ -151,10 +148,8 @@ class StoppedLog:
 
         def compare_gauges(log: Any) -> None:
             payloads = (entry.payload for entry in log.read_entries())
-            lines = log.read_debits() if self.host_count > 1 else ()
-            debits = (msgspec.json.decode(line, type=LoadDebited) for line in lines)
             try:
-                discard_stale_gauges(self.directory, self.deployment.host_index, payloads, debits)
+                discard_stale_gauges(self.directory, self.deployment.host_index, payloads, ())
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
@@ -183,8 +178,6 @@ class StoppedLog:
 
             with contextlib.closing(SqliteLog(self.directory.commit_log)) as mirror:
                 restore_run(log, self.deployment.run_name, mirror)
-                with contextlib.suppress(FencedError):  # This directory still has the debits.
-                    log.write_debits(mirror.get_leadership().leader_id, self._read_debit_lines())
 
         verify_log(read_stored_payloads(self.directory), job_id, collect_evidence(self.directory))
         self.use_log(restore_log)
@@ -209,7 +202,6 @@ class StoppedLog:
             self.directory.history.mkdir(exist_ok=True)
             length = log.get_length()
             collect_history_handovers(self.deployment, self.scenario, self.directory, length)
-            self._collect_debits(log)
 
         if self.is_on_etcd:
             self.use_log(copy_run)
@@ -217,14 +209,6 @@ class StoppedLog:
     def delete_handovers(self) -> None:
         if self.host_count > 1:
             self.use_log(lambda _: delete_handovers(self.deployment, self.scenario))
-
-    def _read_debit_lines(self) -> set[bytes]:
-        return set(map(msgspec.json.encode, read_replicated_debits(self.directory)))
-
-    def _collect_debits(self, log: Any) -> None:
-        stored_lines = self._read_debit_lines()
-        if (lines := stored_lines.union(log.read_debits())) != stored_lines:
-            publish_file(self.directory.replicated_debits, [b"\n".join(sorted(lines)), b"\n"])
 
     @enter_stage("Leaving the models in etcd for host 0")
     def hand_over_tensors(self) -> None:
@@ -310,12 +294,12 @@ class StoppedLog:
             f"{self.directory.root}: another host still leads this run. Stop its launcher first."
         )
 
-    def append_record(self, record: Finish | Continuation | Limits, index: int) -> bool:
+    def append_record(self, record: Finish | Continuation | FactRecord, index: int) -> bool:
         """Lead a term of one entry. Return False, and append nothing, unless it gets index."""
 
         def lead_term(log: CommitLog) -> bool:
             expected_term, linked = log.get_leadership().term, record
-            if not isinstance(record, Limits):
+            if not isinstance(record, Fact):
                 resolver = ChainResolver()
                 for entry in log.read_entries():
                     resolver.add_entry(decode_entry(entry.payload))

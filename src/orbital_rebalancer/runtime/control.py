@@ -39,6 +39,8 @@ class Progress(msgspec.Struct, frozen=True):
     model_version: int = 0
     leader: str | None = None
     """The satellite that leads. round_count then includes its provisional rounds."""
+    launcher: tuple[int, float] | None = None
+    """The process id and start time of the launcher that has received this from the leader."""
 
 
 class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
@@ -225,6 +227,7 @@ LAUNCHER_DECODER = build_decoder(
     | CompareLibraries
     | Heartbeat
     | HostWarnings
+    | DeliveryFailure
 )
 HOST_DECODER = build_decoder(
     EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict | TickDone | Faults

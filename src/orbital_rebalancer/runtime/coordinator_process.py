@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import SpeculativePlan, prepare_feasible_epoch
 from orbital_rebalancer.protocol.messages import (
+    MESSAGE_DECODER,
     Notification,
     Tag,
     Tick,
@@ -31,7 +32,6 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
-from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReport
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
@@ -52,7 +52,7 @@ from orbital_rebalancer.transport.connection import Connection, serve_connection
 from orbital_rebalancer.transport.links import OutboundLinks
 
 if TYPE_CHECKING:
-    from orbital_rebalancer.storage.etcd_log import EtcdLog
+    pass
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -71,8 +71,8 @@ class CoordinatorProcess:
         self._config = host.job.build_leader_config(slot)
         if host.workers is not None:
             self._config = replace(self._config, evaluate=host.workers.evaluate)
-        self._stored_log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
-        self._log = add_mirror(self._stored_log, host.job.scenario, host.deployment, host.directory)
+        stored_log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
+        self._log = add_mirror(stored_log, host.job.scenario, host.deployment, host.directory)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
         self._hosts = HostLinks(host, self._queue_event, self._history.write, self._waits)
@@ -89,9 +89,6 @@ class CoordinatorProcess:
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
         self._plan_faults = PlanFaults(host.job)
-        self._coordinator_id = ""
-        self._pending_debits: set[bytes] = set()
-        self._stored_debits: set[bytes] = set()
 
     def _build_executor(self, term: int) -> LeaderExecutor:
         satellite_count = self._host.topology.satellite_count
@@ -111,7 +108,7 @@ class CoordinatorProcess:
 
     async def serve_job(self, coordinator_id: str, is_first_start: bool) -> None:
         """Acquire a term whenever the leader is absent. Notify the launchers when the run ends."""
-        topology, self._coordinator_id = self._host.topology, coordinator_id
+        topology = self._host.topology
         for listener in topology.listeners[topology.satellite_count + self._slot]:
             serve_connections(asyncio.get_running_loop(), listener, self._read_frame)
         monitor = asyncio.ensure_future(self._hosts.monitor_hosts())
@@ -180,18 +177,7 @@ class CoordinatorProcess:
     def _report_log_failure(self, error: LogUnavailableError) -> None:
         self._control.send(encode(LogFailure(str(error))))
 
-    def _store_debits(self) -> None:
-        """Make the reported debits durable before the leader acts on the replies behind them."""
-        with self._waits.enter_wait(Wait.COMMIT_LOG, sum(map(len, self._pending_debits))):
-            cast("EtcdLog", self._stored_log).write_debits(
-                self._coordinator_id, self._pending_debits
-            )
-        self._stored_debits |= self._pending_debits
-        self._pending_debits.clear()
-
     async def _execute_effect(self, effect: effects.Effect) -> Any:
-        if self._pending_debits and not isinstance(effect, effects.Record):
-            self._store_debits()
         match effect:
             case effects.AppendEntry():
                 self._history.flush()
@@ -244,10 +230,7 @@ class CoordinatorProcess:
                 await background
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        if isinstance(message := FRAME_DECODER.decode(frame), DebitReport):
-            self._pending_debits |= set(message.lines) - self._stored_debits
-        else:
-            self._queue_event(message)
+        self._queue_event(MESSAGE_DECODER.decode(frame))
 
     def _queue_event(self, event: HarnessEvent) -> None:
         if self._leader is not None:
@@ -255,8 +238,13 @@ class CoordinatorProcess:
             self._hosts.changed.set()
 
     def _handle_link_failure(self, satellite: int) -> None:
-        self._executor.handle_link_failure(satellite)
-        self._hosts.changed.set()
+        """Send the failures through the launcher, which returns them unless it has been killed.
+
+        Its satellites can end before this process does, and that is no failure of the mission.
+        """
+        connection = self._hosts.links[self._host.topology.host_index].connection
+        for failure in self._executor.pop_link_failures(satellite):
+            connection.send_frame(encode(failure))
 
     def _list_reachable_hosts(self) -> list[int]:
         """Raise ConflictError if this leader is deposed, which ends its wait for the hosts."""
@@ -334,7 +322,8 @@ class CoordinatorProcess:
         if is_repeat := any(reply.is_repeat for reply in replies.values()):
             self._inject_fault()
         outage_s = max((reply.outage_s for reply in replies.values()), default=0.0)
-        return effects.AttemptConditions(outage_s, is_repeat or len(replies) < topology.host_count)
+        may_have_started = is_repeat or len(replies) < topology.host_count
+        return effects.AttemptConditions(outage_s, may_have_started, hosts.faults)
 
     async def _receive_event(self) -> effects.LeaderEvent:
         self._flush_buffers()

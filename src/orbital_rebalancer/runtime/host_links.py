@@ -14,6 +14,8 @@ from orbital_rebalancer.protocol.messages import (
     TickDone,
 )
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Faults
+from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
 from orbital_rebalancer.runtime.control import (
@@ -70,6 +72,8 @@ class HostLinks:
         """Of the present attempt. None while this coordinator does not lead."""
         self._excluded: set[int] = set()
         self.warnings: list[str] = []
+        self.faults = FaultSet()
+        """All that a launcher has reported."""
         self.changed = asyncio.Event()
         self.members: dict[int, HostLink] = {}
         """The hosts that take part in the present attempt."""
@@ -240,6 +244,8 @@ class HostLinks:
                 if is_first:
                     link.contact_count = message.contact_count
                     self._update_members(0.0)
+            elif isinstance(message, Faults):
+                self.faults.add_fact(message)
             elif isinstance(message, EpochReady):
                 if message.tag == self._tag:
                     link.ready = message

@@ -10,9 +10,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 import msgspec
+import psutil
 
 from orbital_rebalancer.base.files import probe_disk, sync_path
-from orbital_rebalancer.protocol.messages import Tick, Timeout
+from orbital_rebalancer.protocol.messages import DeliveryFailure, Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import (
@@ -45,6 +46,7 @@ from orbital_rebalancer.runtime.heartbeats import (
     HeartbeatMonitor,
     send_heartbeats_forever,
 )
+from orbital_rebalancer.runtime.history_scanner import HistoryScanner
 from orbital_rebalancer.runtime.history_sync import HistoryFetcher, read_chunks
 from orbital_rebalancer.runtime.history_writer import (
     HistoryWriter,
@@ -101,6 +103,8 @@ class Launcher:
         self._injector = None
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
+        names = host.job.world.node_names
+        self._scanner = HistoryScanner(host.history_path, host.topology.host_index, names)
         self._subscribers: set[Connection] = set()
         self._tensors = TensorService(host, self._supervisor)
         self._term = 0
@@ -108,6 +112,7 @@ class Launcher:
         self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
+        self._process_key = os.getpid(), psutil.Process().create_time()
         self._is_progress_known = False
         """Whether _progress has been true. A restarted host may have to wait for a leader."""
         self._warnings: list[str] = []
@@ -274,6 +279,11 @@ class Launcher:
         for connection in list(self._subscribers):
             connection.send_frame(frame)
 
+    def _send_new_faults(self) -> None:
+        """Standbys get them too, so that they outlive this host and the leader."""
+        if faults := self._scanner.read_new_faults():
+            self._notify_subscribers(faults)
+
     def _send_status(self) -> None:
         self._leader.publish_coordinators()
         status = HostStatus(
@@ -302,6 +312,7 @@ class Launcher:
         self._leader.inspect_leader(elapsed_s := clock.measure_tick_s())
         self._watchdog.inspect_processes(elapsed_s)
         self._heartbeats.advance_time(elapsed_s)
+        self._send_new_faults()
         self._send_status()
         has_worked = self._watchdog.is_busy or self._leader.has_progressed
         cpu_wait_s = self._leader.cpu_wait_s
@@ -367,7 +378,10 @@ class Launcher:
             self._tensors.handle_request(connection, message)
         elif isinstance(message, Subscribe):
             self._subscribers.add(connection)
+            connection.send_frame(encode(self._scanner.list_returned_faults()))
             self._send_status()
+        elif isinstance(message, DeliveryFailure):
+            connection.send_frame(encode(message))  # confirms that this launcher still runs
         elif isinstance(message, Timeout | Tick):
             self._supervisor.send_timer_event(message)
         elif isinstance(message, StopRun):
@@ -419,7 +433,9 @@ class Launcher:
             timeline = injector.schedule.build_timeline(self._host.topology.satellite_count)
             ready = msgspec.structs.replace(ready, timeline=timeline)
         self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
+        self._send_new_faults()
         connection.send_frame(encode(ready))
-        self._progress, self._warnings = begin.progress, list(begin.progress.warnings)
+        self._progress = msgspec.structs.replace(begin.progress, launcher=self._process_key)
+        self._warnings = list(begin.progress.warnings)
         self._is_progress_known = True
         self._report_progress()

@@ -18,6 +18,7 @@ from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import (
+    MESSAGE_DECODER,
     CallMessage,
     Message,
     Notification,
@@ -32,14 +33,11 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import (
     DiskDamaged,
     FileDamaged,
-    HistoryEvent,
-    LoadDebited,
     UnscheduledFault,
 )
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
-from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReport, DebitReporter
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.host import Host
@@ -75,6 +73,7 @@ class SatelliteProcess:
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
         self._history = HistoryWriter(host.history_path)
+        self.record_event = self._history.record
         self._has_disk_error = False
         self._disk, self._store = self._recover_store(is_fresh)
         contacts = os.open(host.directory.contacts, os.O_RDONLY)
@@ -108,15 +107,9 @@ class SatelliteProcess:
             self._executor.handle_link_failure,
             host.get_exclusion_count,
         )
-        self._debits = DebitReporter(topology.satellite_count, self._links.queue_frame)
-        self.send_frame = self._debits.queue_frame
+        self.send_frame = self._links.queue_frame
         self._gate: FaultGate | None = None
         self._armed_tag = Tag(0, 0, 0)
-
-    def record_event(self, event: HistoryEvent) -> None:
-        self._history.record(event)
-        if isinstance(event, LoadDebited) and self._host.topology.host_count > 1:
-            self._debits.add_debit(event)
 
     def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
         job, satellite = self._host.job, self._satellite
@@ -232,10 +225,7 @@ class SatelliteProcess:
             self._history.flush()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        message = FRAME_DECODER.decode(frame)
-        if isinstance(message, DebitReport):
-            self._debits.add_report(message)
-            return
+        message = MESSAGE_DECODER.decode(frame)
         if isinstance(message, PlanMessage) and message.tag > self._executor.machine.tag:
             self._links.close_idle()
         self._process_event(message)

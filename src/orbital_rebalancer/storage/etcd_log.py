@@ -6,7 +6,6 @@ A log is keyed by its log id, which is the run_id unless a copied run has forked
     terms/TERM                       the leader id
     entries/INDEX                    the manifest, which makes the entry visible
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
-    debits/DIGEST                    a LoadDebited event of a job of several hosts
     metadata/NAME                    what hosts tell each other before they run
 
 Keys that outlive the log:
@@ -19,7 +18,7 @@ value, and no writer can damage the chunks of another.
 """
 
 import bisect
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from itertools import islice
 from typing import Any, NamedTuple, TypeVar
@@ -49,7 +48,6 @@ CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks a
 _CONCURRENT_CHUNK_COUNT = 32
 _CONCURRENT_ENTRY_COUNT = 16
 _MANIFEST_PAGE_SIZE = 1000
-_DEBIT_BATCH_SIZE = 16
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
 _NAMES_PREFIX = b"/orbital-rebalancer/names/"
 _DELETED_PREFIX = b"/orbital-rebalancer/deleted/"
@@ -86,7 +84,6 @@ class EtcdLog:
         self._root = _LOGS_PREFIX + _quote_name(log_id) + b"/"
         self._deleted_key = _DELETED_PREFIX + _quote_name(log_id)
         self._head_prefix = self._root + b"head/"
-        self._debits_prefix = self._root + b"debits/"
         self._metadata_prefix = self._root + b"metadata/"
         self._term_key = self._head_prefix + b"term"
         self._length_key = self._head_prefix + b"length"
@@ -333,29 +330,6 @@ class EtcdLog:
         key = self._metadata_prefix + name.encode()
         key_values = self._client.call("Range", rpc.RangeRequest(key=key)).kvs
         return bytes(key_values[0].value) if key_values else None
-
-    def write_debits(self, leader_id: str, lines: Iterable[bytes]) -> None:
-        """Store each of lines once. Raise FencedError unless leader_id has the current term."""
-        # Unlike the term, the id also fences a coordinator of an earlier job of this name.
-        fence = _compare_value(self._leader_key, leader_id)
-        failure, prefix = [rpc.RequestOp(request_range=self._head_request)], self._debits_prefix
-        puts = (
-            _build_put(prefix + xxhash.xxh3_128_hexdigest(line).encode(), line) for line in lines
-        )
-        while batch := list(islice(puts, _DEBIT_BATCH_SIZE)):
-            request = rpc.TxnRequest(compare=[fence], success=batch, failure=failure)
-            if not (response := self._client.call("Txn", request)).succeeded:
-                leadership, length = self._parse_head(response.responses[0].response_range)
-                raise FencedError(0, length, leadership.term, length)
-
-    def read_debits(self) -> list[bytes]:
-        """Return the lines of write_debits that match their digest."""
-        request = _build_prefix_request(self._debits_prefix, _MANIFEST_PAGE_SIZE)
-        return [
-            item.value
-            for item in self._scan_range(request)
-            if item.key.endswith(xxhash.xxh3_128_hexdigest(item.value).encode())
-        ]
 
     def get_cluster_id(self) -> int:
         """Return the id of the etcd cluster. It outlives every restart and change of members."""

@@ -109,7 +109,7 @@ class RunAccount:
             self.mission_time_s,
             list_uncommitted_epochs(reader, self._world),
             {plan.epoch: plan.schedule for plan in plans},
-            sorted(load[1:] for load in reader.facts.list_bundle_loads(reader.directory).tolist()),
+            sorted(load[1:] for load in reader.facts.list_bundle_loads().tolist()),
         )
 
     def add_record(self, record: LoggedRecord) -> None:

@@ -1,15 +1,12 @@
 """Under a leader in orbit, energy_wh includes the bundles' debits of a host that is lost."""
 
-import contextlib
 import json
 import shutil
 import signal
 
-import pytest
 from cli_runner import run_json_command
 from cluster.test_log_identity import ENVIRONMENT, SETTINGS, start_hosts, wait_for_exits
 from cluster_support import GATE_EPOCH, stop_launchers
-from etcd_support import SECRET
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.records.history import LoadDebited
@@ -18,9 +15,6 @@ from orbital_rebalancer.runs.fault_history import read_debits
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.gauge_file import read_gauges
-from orbital_rebalancer.storage.commit_log import FencedError
-from orbital_rebalancer.storage.etcd_log import EtcdLog
-from orbital_rebalancer.transport.credentials import derive_credentials
 
 ORBIT_JOB = SETTINGS | {"training.aggregator": "orbit"}
 
@@ -56,21 +50,6 @@ def test_energy_includes_the_debits_of_a_lost_history(start_host, start_launcher
     )
     violations = run_json_command("check", moved, exit_status=1)["violations"]
     assert {violation["code"] for violation in violations} == {"summary-mismatch"}
-
-
-def test_coordinator_of_an_earlier_job_stores_no_debit(etcd_settings, tmp_path):
-    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
-    credentials = derive_credentials(SECRET, tmp_path)
-    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
-        log.acquire_term(0, "earlier")
-        log.write_debits("earlier", lines := [b"%03d" % index for index in range(200)])
-        log.write_debits("earlier", lines[:1])
-        assert sorted(log.read_debits()) == lines
-        log.delete_log()
-        log.acquire_term(0, "later")
-        with pytest.raises(FencedError):
-            log.write_debits("earlier", lines)
-        assert log.read_debits() == []
 
 
 def test_only_a_restored_host_discards_its_gauges(start_host, tmp_path):
