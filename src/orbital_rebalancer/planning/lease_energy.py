@@ -1,4 +1,4 @@
-"""Predicts what a lease spends besides its schedules: bundles and surplus rounds."""
+"""Predicts what a lease spends besides its schedules: bundles, standbys and surplus rounds."""
 
 import math
 from collections.abc import Sequence
@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
@@ -19,6 +20,7 @@ from orbital_rebalancer.planning.snapshots import count_grant_bits
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
@@ -97,8 +99,10 @@ def predict_lease_energy(
     skipped_count = _count_skipped_rounds(
         planner, final, schedules, times_s[math.ceil(target_count) :]
     )
-    surplus_wh = round_wh * max(len(times_s) - target_count - skipped_count, 0)
-    spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
+    standby_wh = _predict_standby_energy(world, schedules)
+    surplus_wh = (round_wh + standby_wh) * max(len(times_s) - target_count - skipped_count, 0)
+    role_wh = handover_wh + standby_wh * min(target_count, len(times_s))
+    spent_wh = role_wh + sum(checkpoints_wh.values()) + surplus_wh
     notices_wh = _predict_notices(world, times_s, leaders, notice_wh, scenario.training.horizon_s)
     spent_wh += notice_wh + float(notices_wh.sum())
     if final.leader is None or not checkpoints_wh:
@@ -109,10 +113,22 @@ def predict_lease_energy(
     surplus = slice(math.ceil(target_count), last_count)
     gap_count = _count_gap_rounds(world, times_s[surplus], leaders[surplus], routed_end_s)
     surplus_count = max(last_count - target_count - gap_count, 0)
-    required_wh = handover_wh + sum(sent_wh) + round_wh * surplus_count
+    required_wh = role_wh + sum(sent_wh) + (round_wh + standby_wh) * surplus_count
     required_wh += notice_wh + float(notices_wh[:last_count].sum())
     required_wh += FINAL_REPORT_COUNT * max(sent_wh)
     return LeaseEnergy(spent_wh + grant_wh, required_wh, grant_wh)
+
+
+def _predict_standby_energy(world: World, schedules: Sequence[Schedule]) -> float:
+    """Return the standbys' mean watt-hours per round: their steps, and one hop of the sum each."""
+    energies_wh = []
+    for epoch in (epoch for epoch in schedules if epoch.recipe):
+        hops = epoch.hops[(epoch.hops["kind"] == HopKind.REDUCE) & epoch.hops["has_model"]]
+        hops = hops[hops["target"] == epoch.leader]
+        hop_wh = compute_radio_energy(world, hops).sum() / max(len(hops), 1)
+        steps_wh = epoch.step_s * world.energy.compute_w[list(epoch.standbys)] / HOUR_S
+        energies_wh.append((hop_wh + steps_wh).sum())
+    return float(np.mean(energies_wh))
 
 
 def _predict_uplinks(

@@ -7,6 +7,7 @@ from orbit_support import build_mesh_job, write_contacts
 from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.scheduling import standbys
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.simulation.jobs import build_planner
 
@@ -73,3 +74,14 @@ def test_forecast_matches_the_debits_across_contact_gaps(tmp_path, case_name):
     job = build_mesh_job(tmp_path, **settings)
     debited_wh = sum_debits_wh(run_planned_job(job))
     assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
+
+
+def test_forecast_includes_the_sums_and_steps_of_the_standbys(tmp_path, monkeypatch):
+    def choose_standbys(world, snapshot, deadline_s, can_afford):
+        return tuple(satellite for satellite in range(4) if satellite != snapshot.leader)[:2]
+
+    monkeypatch.setattr(standbys, "choose_standbys", choose_standbys)
+    settings = {"training.flops": 5e7, "training.horizon_s": 400, "planner.policy": "none"}
+    job = build_mesh_job(tmp_path, **settings)
+    debited_wh = sum_debits_wh(run_planned_job(job))
+    assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.1)
