@@ -181,7 +181,8 @@ def test_only_a_leader_without_all_classes_accepts_a_late_grant(tmp_path, monkey
         f"sat{first},sat{second},0,9000,1e9,1e9" for first, second in combinations(range(4), 2)
     ]
     contacts = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
-    job = build_mesh_job(tmp_path, **contacts, **data, **{"training.horizon_s": 320})
+    settings = {"training.horizon_s": 320, "planner.policy": "none"}  # A move changes the classes.
+    job = build_mesh_job(tmp_path, **contacts, **data, **settings)
     faults = [build_fault("link_drop", (0, peer), 20, 9000) for peer in (1, 2, 3)]
     assert bool(list_returns(run_planned_job(job, faults))) == (data is FEW_CLASSES)
 
