@@ -18,3 +18,6 @@ None.
 ## Test
 `test_host_0_that_returns_empty_after_the_end_reports_its_tiles` in `tests/cluster/test_data_loss.py` has the assertion again.
 `test_absent_host_is_unverified` in `tests/checker/test_gaps.py` requires that every tile is either verified or unverified.
+
+## Later
+The reasoning was wrong for a satellite that gets no plan, and `bug-destroyed-host-tiles-not-counted.md` reverses it.

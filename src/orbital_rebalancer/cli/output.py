@@ -27,7 +27,7 @@ NONZERO_SUMMARY_KEYS = (
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
     "unscheduled_fault_count", "lost_tile_count", "returned_tile_count", "restored_tile_count",
     "restoration_s", "restoration_energy_wh", "silent_satellites", "missing_tile_counts",
-    "recoverable_tile_count", "zero_recall_classes",
+    "recoverable_tile_count", "unverified_tile_count", "zero_recall_classes",
 )  # fmt: skip
 
 
