@@ -15,6 +15,7 @@ from orbital_rebalancer.api_results import (
     SweepResult,
 )
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.compat.conversion.resume import read_resumed_scenario
 from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
@@ -23,7 +24,6 @@ from orbital_rebalancer.jobs.code_server import get_input_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.logged_progress import update_progress
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
-from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.runs.unused_keys import require_used_keys
 from orbital_rebalancer.scenario import loader
@@ -138,7 +138,7 @@ def resume(
     overrides may change when the run stops, and where its inputs are. If finish, the run ends at
     its last commit.
     """
-    scenario = read_relocated_scenario(require_run_directory(Path(run_directory)))
+    scenario = read_resumed_scenario(require_run_directory(Path(run_directory)))
     values = parse_overrides(overrides)
     directories = values.get("import_directories", scenario.import_directories)
     scenario = msgspec.structs.replace(scenario, import_directories=directories)

@@ -7,7 +7,8 @@ Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-VARIANT]
 With -ion, version-N-ion.tar.xz has one run on an ION plan instead. With -misread, it has one on
 images and a contact table that later releases read differently or refuse. With -rotated, it has one
 on images with an orientation tag. With -features, it has runs with a user's modules, a budget and
-disk faults. create_host_fixtures.py records the runs that use etcd.
+disk faults. With -ends, it has runs that end at their horizon, near a disk fault or with a model
+whose flat vector has since grown. create_host_fixtures.py records the runs that use etcd.
 """
 
 import io
@@ -88,6 +89,23 @@ time_s,kind,target,duration_s
 125,stale_disk,sat3,110
 130,wipe_disk,sat5,
 """
+TRACKING_MODULE = """\
+import torch
+
+
+def track_logits(layer, inputs, logits):
+    if layer.training:
+        layer.mean.lerp_(logits.detach().mean(0), 0.5)
+
+
+def build_model(class_count, band_count):
+    layer = torch.nn.Linear(band_count * 16, class_count, bias=False)
+    torch.nn.init.zeros_(layer.weight)
+    layer.register_buffer("mean", torch.zeros(class_count), persistent=False)
+    layer.register_forward_hook(track_logits)
+    return torch.nn.Sequential(torch.nn.Flatten(), layer)
+"""
+"""Its buffer does not change under the initial weights, so release 0.3.0 did not train it."""
 MODULES = {
     "small_model.py": """\
 from model_settings import WIDTH
@@ -178,6 +196,27 @@ def create_feature_project(project, format_version, source_directory):
     replace_paths(project)
 
 
+def create_end_project(project, format_version, source_directory):
+    write_scenario(project, format_version)
+    (project / "tracking_model.py").write_text(TRACKING_MODULE)
+    environment = os.environ | {"PYTHONPATH": source_directory, "PYTHONDONTWRITEBYTECODE": "1"}
+
+    def run_until(horizon_s, name, row, *settings):
+        (project / f"{name}.csv").write_text(f"time_s,kind,target,duration_s\n{row}\n")
+        settings += f"training.horizon_s={horizon_s}", f"faults.schedule={name}.csv"
+        settings += "training.aggregator=ground", "ground.archive=false", "planner.policy=none"
+        command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml"]
+        command += [f"--output=runs/{name}", *(f"--set={setting}" for setting in settings)]
+        assert subprocess.run(command, cwd=project, env=environment).returncode == 3
+        return json.loads((project / f"runs/{name}/summary.json").read_text())["mission_time_s"]
+
+    run_until(70, "model", "5000,crash,sat1,1", "training.model=tracking_model:build_model")
+    end_s = run_until(70, "future-stale", "150,stale_disk,sat3,149")
+    run_until(end_s + 0.01, "pending-wipe", f"{end_s - 0.01},wipe_disk,sat3,1")
+    run_until(end_s + 0.01, "pending-stale", f"{end_s - 0.01},stale_disk,sat3,{end_s - 1}")
+    replace_paths(project)
+
+
 def create_ion_project(project, format_version, source_directory):
     """A run that ends at its horizon, on a plan whose range begins before its first contact."""
     (project / "scenario.toml").write_text(ION_SCENARIO)
@@ -254,6 +293,7 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         suffix = "".join(sys.argv[3:])
         variants = {
+            "-ends": create_end_project,
             "-features": create_feature_project,
             "-ion": create_ion_project,
             "-misread": create_misread_project,

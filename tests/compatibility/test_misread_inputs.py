@@ -83,9 +83,6 @@ def test_stored_run_keeps_class_names_that_were_decoded_as_cp437(project):
     summary = run_json_command("resume", directory, EXTENSION, exit_status=3)
     assert list(summary["test_recalls"]) == ["For├¬t", "River"]
     assert run_json_command("check", directory)["verdict"] == "passed"
-    path.write_bytes(data.replace(b"Forest", "Forét".encode()))
-    process = run_command("resume", directory, "--set=training.horizon_s=9", exit_status=2)
-    assert "has changed" in process.stderr
 
 
 def test_run_of_format_2_continues_without_its_orientation_tags(tmp_path):

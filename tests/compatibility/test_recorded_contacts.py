@@ -1,6 +1,5 @@
 """A stored run continues on its recorded contacts, although its table now has another origin."""
 
-import inspect
 import sys
 import tarfile
 from dataclasses import replace
@@ -10,11 +9,12 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from cli_runner import run_command, run_json_command
+from stored_projects import unpack_project
 
+from orbital_rebalancer.compat.conversion.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
@@ -80,12 +80,6 @@ def test_stored_run_keeps_the_layout_and_metadata_of_its_model(project, monkeypa
     assert restored.trainer.parameter_count == inputs.trainer.parameter_count - spec.class_count
 
 
-LEGACY_LAYOUT_PATCH = """
-from orbital_rebalancer.runs.inputs import Inputs
-Inputs.__init__.__defaults__ = (True,)  # has_legacy_layout
-"""
-
-
 def build_tracking_module(class_count, band_count, tile_size):
     """Its buffer does not change under the initial weights."""
     import torch
@@ -101,34 +95,22 @@ def build_tracking_module(class_count, band_count, tile_size):
     return torch.nn.Sequential(torch.nn.Flatten(), layer)
 
 
-def test_host_without_the_old_history_takes_the_layout_from_the_log(project, monkeypatch):
-    """A host that replaced one of release 0.3.0 has only history of format 4."""
+def test_run_is_extended_with_the_shorter_flat_vector_of_its_release(tmp_path):
     pytest.importorskip("torch")
-    (project / "user_models.py").write_text(inspect.getsource(build_tracking_module))
-    (release := project / "release").mkdir()
-    (release / "sitecustomize.py").write_text(LEGACY_LAYOUT_PATCH)
-    (project / "scenario.toml").write_text(
-        "constellation = {planes = 1, satellites_per_plane = 4, altitude_km = 8000}\n"
-        "links.max_range_km = 30000\n"
-        'data = {tile_size = 4, tiles_per_satellite = 100, tile_bytes = 1e4, skew = "iid"}\n'
-        'training = {algorithm = "fedavg", aggregator = "ground", horizon_s = 10}\n'
-        'planner = {policy = "none", pilot = false}\n'
-    )
-    directory = RunDirectory(project / "legacy")
-    options = ["--set=training.model=user_models:build_tracking_module", "--output", directory.root]
-    with monkeypatch.context() as context:
-        context.setenv("PYTHONPATH", str(release))
-        first = run_json_command("run", project / "scenario.toml", *options, exit_status=3)
+    directory = RunDirectory(unpack_project("3-ends", tmp_path) / "runs/model")
     genesis = read_genesis(directory)
     assert genesis.parameter_count == 3 * 4**2 * len(genesis.class_names)
-    option = "--set=training.horizon_s=20"
-    summary = run_json_command("resume", directory.root, option, exit_status=3)
-    assert summary["round_count"] > first["round_count"]
-    assert run_json_command("check", directory.root)["verdict"] == "passed"
+    round_count = run_json_command("status", directory.root)["round_count"]
+    for horizon_s in (100, 130):  # The second extension reads only the snapshot.
+        options = f"--set=training.horizon_s={horizon_s}", "--check"
+        summary = run_json_command("resume", directory.root, *options, exit_status=3)
+        assert summary["verdict"] == "passed"
+        assert summary["round_count"] > round_count
+        round_count = summary["round_count"]
+        (tmp_path / "project/tracking_model.py").unlink(missing_ok=True)
 
 
 def test_stored_readers_compute_the_recorded_contacts(project):
-    """An empty replacement host has no recorded rows."""
     with select_stored_readers(directory := RunDirectory(project / "run")):
         contacts = load_inputs(read_relocated_scenario(directory)).world.contacts
     assert contacts.rows.tobytes() == directory.contacts.read_bytes()

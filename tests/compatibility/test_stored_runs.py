@@ -10,10 +10,6 @@ from stored_projects import read_files, read_payloads, unpack_project
 
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import decode_log_record
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.migration import VERSION_1_STEPS, migrate_run
-from orbital_rebalancer.runs.stored_settings import read_accepted_settings
-from orbital_rebalancer.scenario.loader import apply_overrides, format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 only_version_1 = pytest.mark.parametrize("format_version", [1])
@@ -109,15 +105,6 @@ def test_killed_run_does_not_resume_as_another_job(runs, format_version, old, ne
     assert read_files(path.parent) == files
 
 
-@only_version_1
-@pytest.mark.parametrize("step_count", range(1, len(VERSION_1_STEPS) + 1))
-def test_migration_that_was_interrupted_is_completed(runs, step_count):
-    for migrate in VERSION_1_STEPS[:step_count]:
-        migrate(RunDirectory(runs / "killed"))
-    run_command("check", runs / "killed")
-    assert run_json_command("resume", runs / "killed", "--check")["reached_target"]
-
-
 def test_finished_run_gets_its_lost_tiles_back(runs):
     directory = runs / "finished"
     released = json.loads((directory / "summary.json").read_text())
@@ -137,18 +124,6 @@ def test_runs_that_a_satellite_led_check_and_resume(runs):
         run_command("report", runs / name)
     summary = json.loads((runs / "orbit-finished/summary.json").read_text())
     assert summary == released
-
-
-def test_migration_keeps_the_accepted_horizon_for_an_interrupted_extension(runs):
-    """Only the difference from scenario.toml makes the repeated command reopen the log."""
-    directory = RunDirectory(runs / "finished")
-    scenario = read_stored_scenario(directory.scenario)
-    expected_s = scenario.training.horizon_s
-    migrate_run(directory)
-    extended = apply_overrides(scenario, {"training.horizon_s": 2 * expected_s})
-    directory.scenario.unlink()
-    directory.scenario.write_text(format_scenario(extended))
-    assert read_accepted_settings(directory)["training.horizon_s"] == expected_s
 
 
 @pytest.mark.parametrize("format_version", [7])

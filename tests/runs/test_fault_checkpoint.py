@@ -3,10 +3,10 @@
 import msgspec
 import pytest
 
+from orbital_rebalancer.compat.conversion.fault_checkpoint import restore_fault_checkpoint
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.records.history import DiskDamaged, FaultInjected
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_checkpoint import restore_fault_checkpoint
 
 FIRST = FaultInjected("random-1-0", "wipe_disk", (0,), False, 10.0, 1.0)
 SECOND = FaultInjected("random-2-0", "wipe_disk", (0,), False, 20.0, 1.0)

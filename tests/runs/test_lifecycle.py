@@ -183,14 +183,11 @@ def test_horizon_that_the_batteries_cannot_reach_is_refused(tmp_path, aggregator
     assert summary["min_reserve_margin_wh"] >= -1e-6
 
 
-@pytest.mark.parametrize("has_checkpoint", [True, False])
-def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path, has_checkpoint):
+def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path):
     first_horizon_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
     settings = write_faults(tmp_path / "faults.csv", [f"{first_horizon_s - 0.01},wipe_disk,sat3,1"])
     settings |= {"ground.archive": "false", "training.horizon_s": first_horizon_s + 0.01}
     assert run_to_horizon(tmp_path / "run", settings)["fault_count"] == 1
-    if not has_checkpoint:
-        shutil.rmtree(tmp_path / "run/injector")  # as 0.3.0 did when a run finished
     summary = run_json_command("resume", tmp_path / "run", *EXTENSION, exit_status=3)
     assert summary["missing_tile_counts"] == {"sat3": 100}
 
@@ -219,29 +216,14 @@ def test_reason_counts_the_time_of_an_open_lease_without_a_round(tmp_path):
     assert "No round committed in the last 130 s" in summary["reason"]
 
 
-@pytest.mark.parametrize("delay_s", [-0.01, 100], ids=["pending", "future"])
-def test_extension_is_refused_if_a_stale_disk_fault_has_lost_its_old_disk(tmp_path, delay_s):
-    end_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
-    rows = [f"{end_s + delay_s},stale_disk,sat3,{end_s + delay_s - 1}"]
-    settings = write_faults(tmp_path / "faults.csv", rows) | {"training.horizon_s": end_s + 0.01}
-    run_to_horizon(directory := tmp_path / "run", settings)
-    shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
-    if delay_s < 0:  # 0.3.0 left the last fault pending, so it had no history of its damage.
-        max(directory.glob("history/host-0-*.jsonl")).unlink()
-    assert "stale_disk fault at" in assert_refused(directory, 2, *EXTENSION)
-    if delay_s > 0:
-        option = f"--set=training.horizon_s={end_s + delay_s / 2}"
-        assert (
-            run_json_command("resume", directory, option, exit_status=3)["mission_time_s"] > end_s
-        )
-
-
 def test_restoration_does_not_need_the_old_disk_of_a_later_fault(tmp_path):
     settings = write_faults(tmp_path / "faults.csv", ["3000,stale_disk,sat3,3000"])
     settings |= {"training.horizon_s": 4000, "training.target_accuracy": 0.2}
     directory = tmp_path / "run"
     run_json_command("run", SCENARIO, *build_options(SETTINGS | settings), "--output", directory)
     shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
+    identity = json.loads((path := directory / "run.json").read_text())
+    path.write_text(json.dumps(identity | {"format_version": 3}))
     shutil.rmtree(directory / "satellites" / "5")
     assert run_json_command("resume", directory)["restored_tile_count"] > 0
     assert orbital.check(directory).verdict == "passed"

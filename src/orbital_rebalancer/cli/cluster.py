@@ -1,5 +1,6 @@
 """The `launch` command: one host's part of a run on several hosts."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
@@ -49,6 +50,7 @@ def launch_cluster(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.progress import display_progress
+    from orbital_rebalancer.compat.conversion.directory import convert_run
     from orbital_rebalancer.records.run_directory import RunDirectory
     from orbital_rebalancer.runs.launch_inputs import open_inputs
     from orbital_rebalancer.runs.resources import require_host_resources
@@ -59,7 +61,10 @@ def launch_cluster(
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
     directory, secret = RunDirectory(output.absolute()), read_secret(secret_file)
     is_new = not directory.root.exists()
-    with isolate_user_code(), open_inputs(scenario, directory, options, secret) as inputs:
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(isolate_user_code())
+        convert_run(scenario, directory, options, secret)
+        inputs = stack.enter_context(open_inputs(scenario, directory, options, secret))
         if is_new:
             require_host_resources(inputs, directory.root, len(host_names))
         print_settings(inputs)

@@ -93,7 +93,7 @@ def resume_job(
 ) -> None:
     """Continue a stopped run from its last commit, or restore the tiles that a run lacks."""
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.runs.resume import resume_run
+    from orbital_rebalancer.compat.conversion.resume import convert_and_resume
     from orbital_rebalancer.runs.status import require_run_directory
     from orbital_rebalancer.scenario.stored import read_stored_scenario
 
@@ -103,7 +103,7 @@ def resume_job(
         isolate_user_code(),
         display_progress(scenario.training.target_accuracy) as on_progress,
     ):
-        summary = resume_run(path, on_progress, assignments or (), finish, secret_file)
+        summary = convert_and_resume(path, on_progress, assignments or (), finish, secret_file)
     finish_run(directory, summary, check, as_json)
 
 
@@ -165,5 +165,10 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
             f"Incomplete: {missing_count:,} tiles are missing. "
             "`resume` restores them from the ground archive, or without one from former owners."
         )
+        if unverified_count := summary.get("unverified_tile_count"):
+            print_message(
+                f"{unverified_count:,} of them may be intact, but their host gave no inventory. "
+                "Start that host, or its replacement, with the `resume`."
+            )
     if missing_count or result.get("verdict") == "incomplete":
         raise typer.Exit(EXIT_INCOMPLETE)

@@ -16,6 +16,7 @@ from orbital_rebalancer.base.errors import (
     translate_file_errors,
 )
 from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.compat.conversion.resume import convert_and_resume
 from orbital_rebalancer.experiments.cells import execute_cell
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
 from orbital_rebalancer.runs.check import build_check_report
@@ -23,7 +24,6 @@ from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.outputs import format_json
 from orbital_rebalancer.runs.plan import build_plan_report
 from orbital_rebalancer.runs.resources import prepare_run
-from orbital_rebalancer.runs.resume import resume_run
 from orbital_rebalancer.runs.run import run_scenario
 from orbital_rebalancer.runs.validate import validate_inputs
 from orbital_rebalancer.scenario.schema import Scenario
@@ -81,7 +81,7 @@ def _execute_task(task: Task) -> Any:
                 print(f"Notice: {notice}", file=sys.stderr, flush=True)
             return run_scenario(inputs, path)
         case "resume":
-            return resume_run(path, **task.options)
+            return convert_and_resume(path, **task.options)
         case "check":
             return build_check_report(path)
         case "run_cell" | "run_and_keep_cell":

@@ -20,7 +20,6 @@ from orbital_rebalancer.datasets.sources import list_directory
 from orbital_rebalancer.jobs.libraries import PACKAGE_DIRECTORY
 from orbital_rebalancer.jobs.originals import describe_declared_path
 from orbital_rebalancer.jobs.user_code import (
-    find_loaded_modules,
     find_user_code,
     list_root_modules,
     parse_module,
@@ -29,7 +28,7 @@ from orbital_rebalancer.runs.table_comments import remove_comments
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
-from orbital_rebalancer.training.weight_signatures import WeightSignatures, summarize_signatures
+from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 NUMERIC_LIBRARIES = ("numpy", "ortools", "scipy", "sgp4")
 """The dependencies whose versions can change a result."""
@@ -113,21 +112,6 @@ class Fingerprinter:
             self._code_descriptions[roots] = describe_user_code(scenario)
         code_description = self._code_descriptions[roots]
         return JobDescription(describe_settings(scenario), input_hashes, *code_description)
-
-
-def add_weight_signatures(
-    description: JobDescription, signatures: WeightSignatures
-) -> JobDescription:
-    input_hashes = description.input_hashes | {"training.model": summarize_signatures(signatures)}
-    return msgspec.structs.replace(
-        description, input_hashes=input_hashes, weight_signatures=signatures
-    )
-
-
-def add_loaded_modules(description: JobDescription) -> JobDescription:
-    paths = find_loaded_modules(description.module_hashes)
-    hashes = {name: hash_module(path) for name, path in paths.items()}
-    return msgspec.structs.replace(description, loaded_module_hashes=hashes)
 
 
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:

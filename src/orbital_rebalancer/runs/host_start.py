@@ -27,7 +27,6 @@ from orbital_rebalancer.protocol.start_state import (
 from orbital_rebalancer.records.facts import Limits, StoppingLimits
 from orbital_rebalancer.records.log import Continuation, get_stopping_limits, replace_limits
 from orbital_rebalancer.runs.cluster_run import ProgressCallback, run_cluster
-from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
 from orbital_rebalancer.runs.finishing import (
     hand_over_after_restart,
     publish_host_summary,
@@ -42,6 +41,7 @@ from orbital_rebalancer.runs.host_directory import (
 from orbital_rebalancer.runs.identity import RunIdentity
 from orbital_rebalancer.runs.job_setup import PreparedJob, apply_limits
 from orbital_rebalancer.runs.log_guard import build_violation, verify_finished_run
+from orbital_rebalancer.runs.older_charge import append_older_charge
 from orbital_rebalancer.runs.outputs import read_json, require_writable_stores
 from orbital_rebalancer.runs.results import restore_deleted_models
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
@@ -52,7 +52,6 @@ from orbital_rebalancer.runs.stopped_log import (
 )
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
 from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
-from orbital_rebalancer.runtime.topology import ClusterTopology
 
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
@@ -172,11 +171,6 @@ class HostStart:
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
         records: list[Continuation | Limits] = [Limits(limits=step.limits)] if step.limits else []
         if isinstance(step, Reopen):
-            if step.polls_satellites and head.outcome != "reached" and self._position.is_published:
-                topology = ClusterTopology(
-                    self._prepared.job.world.satellite_count, 0, log.host_count, 0
-                )
-                require_old_disks(self._prepared.job, self._directory, topology)
             remove_summary(self._directory)
             records.insert(
                 0, Continuation(previous_hash=b"", polls_satellites=step.polls_satellites)
@@ -216,6 +210,8 @@ class HostStart:
         """Run this host's processes until the job has finished, or the log has other limits."""
         require_writable_stores(self._directory.satellites)
         self._log.verify_log(self._identity.job_id)
+        if self._state.storage == "stored" and append_older_charge(self._log):
+            return
         self._command = Command()
         remove_summary(self._directory)
         self._store_job(limits)
@@ -244,7 +240,8 @@ class HostStart:
 
     def end_job(self, limits: StoppingLimits) -> None:
         self._log.verify_log(self._identity.job_id)
-        self._store_job(limits)
+        if not self._directory.world.exists():  # Otherwise a refusal changes no file.
+            self._store_job(limits)
         self._log.finish_job("stopped", "finished early on request")
         self._command = Command("finish")
 
@@ -324,7 +321,7 @@ class HostStart:
             is_own_run = (
                 self._state.storage == "stored" and self._state.run_id == self._identity.run_id
             )
-            if was_empty and not (has_tiles and (is_own_run or self._position.length)):
+            if was_empty and not (self._position.length or (has_tiles and is_own_run)):
                 remove_unstarted_run(self._directory)
 
     def close(self) -> None:

@@ -3,13 +3,9 @@
 import contextlib
 import sys
 from collections.abc import Iterator
-from functools import partial
 
-from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.jobs.manifest import (
-    FIRST_FORMAT_VERSION,
     Manifest,
-    has_snapshot,
     read_manifest,
 )
 from orbital_rebalancer.jobs.originals import (
@@ -18,10 +14,9 @@ from orbital_rebalancer.jobs.originals import (
     list_changed_originals,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.host_directory import has_run, lock_directory
-from orbital_rebalancer.runs.identity import HostOptions, read_identity
+from orbital_rebalancer.runs.host_directory import has_run
+from orbital_rebalancer.runs.identity import HostOptions
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
-from orbital_rebalancer.runs.older_inputs import convert_inputs
 from orbital_rebalancer.runs.snapshot_recovery import fetch_started_job, restore_snapshot
 from orbital_rebalancer.runs.stored_inputs import (
     load_stored_inputs,
@@ -41,10 +36,6 @@ def open_inputs(
 ) -> Iterator[Inputs]:
     """Yield the inputs of a host. The block holds the import hook, so it must span the launch."""
     if has_run(directory):
-        is_older = read_identity(directory).format_version < FIRST_FORMAT_VERSION
-        if is_older and not has_snapshot(directory):
-            with lock_directory(directory):
-                call_in_worker(partial(convert_inputs, scenario, directory, options))
         manifest = restore_snapshot(scenario, directory, options, secret)
         require_same_settings(scenario, directory, manifest)
         _require_same_content(scenario, directory, manifest)

@@ -1,10 +1,9 @@
 """Continues a stopped or incomplete run, or finishes it early."""
 
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.jobs.manifest import has_snapshot
 from orbital_rebalancer.protocol.start_decision import decide_start
 from orbital_rebalancer.protocol.start_state import Command, Exit
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -14,7 +13,6 @@ from orbital_rebalancer.runs.host_start import read_published_summary
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.launch_inputs import open_inputs
 from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import ProgressCallback, launch_host
 from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.status import require_run_directory
@@ -24,6 +22,14 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.transport.credentials import read_secret
+
+
+class ResumeRequest(NamedTuple):
+    """The arguments of one `resume`, with its overrides applied."""
+
+    scenario: Scenario
+    command: Command
+    reader: StartReader
 
 
 def resume_run(
@@ -38,10 +44,21 @@ def resume_run(
     overrides may change when the run stops, and where its inputs are. If finish, the run ends at
     its last commit.
     """
-    directory, values = require_run_directory(run_directory), parse_overrides(overrides)
-    scenario = read_stored_scenario(directory.scenario)
-    if not has_snapshot(directory):
-        scenario = read_relocated_scenario(directory)
+    directory = require_run_directory(run_directory)
+    request = build_request(read_stored_scenario(directory.scenario), directory, overrides, finish)
+    options, secret = read_identity(directory).options, read_secret(secret_file)
+    if summary := find_final_summary(request, directory, secret):
+        return summary
+    scenario, command, reader = request
+    with open_inputs(scenario, directory, options, secret) as inputs:
+        return launch_host(inputs, run_directory, options, secret, on_progress, command, reader)
+
+
+def build_request(
+    scenario: Scenario, directory: RunDirectory, overrides: Overrides, finish: bool
+) -> ResumeRequest:
+    """scenario is that of the run. Raise InputError if overrides names a key that is fixed."""
+    values = parse_overrides(overrides)
     path_keys = {"import_directories", *get_input_paths(scenario)}
     if fixed_keys := [key for key in values if not (key in path_keys or is_resumable_key(key))]:
         raise InputError(
@@ -52,12 +69,8 @@ def resume_run(
     names = (key.removeprefix("training.") for key in STOPPING_KEYS if key in values)
     limits = {name: getattr(scenario.training, name) for name in names}
     command = Command("finish" if finish else "resume", limits)
-    options, secret = read_identity(directory).options, read_secret(secret_file)
     reader = StartReader(not finish and _has_damaged_stores(directory))
-    if summary := find_final_summary(scenario, directory, secret, command, reader):
-        return summary
-    with open_inputs(scenario, directory, options, secret) as inputs:
-        return launch_host(inputs, run_directory, options, secret, on_progress, command, reader)
+    return ResumeRequest(scenario, command, reader)
 
 
 def _has_damaged_stores(directory: RunDirectory) -> bool:
@@ -71,15 +84,12 @@ def _has_damaged_stores(directory: RunDirectory) -> bool:
 
 
 def find_final_summary(
-    scenario: Scenario,
-    directory: RunDirectory,
-    secret: str | None,
-    command: Command,
-    reader: StartReader,
+    request: ResumeRequest, directory: RunDirectory, secret: str | None
 ) -> dict[str, Any] | None:
     """Return the summary if nothing is left to do. That needs no inputs, and no write access."""
     if not directory.summary.exists():
         return None
+    scenario, command, reader = request
     identity = read_identity(directory)
     if identity.options.host_index == 0 and not directory.commit_log.exists():  # as in a grid
         summary = read_json(directory.summary)

@@ -15,13 +15,11 @@ from orbital_rebalancer.protocol.start_state import Command
 from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.cluster_run import ProgressCallback
-from orbital_rebalancer.runs.etcd_keys import convert_etcd_keys
 from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
 from orbital_rebalancer.runs.host_start import HostStart
 from orbital_rebalancer.runs.identity import HostOptions, read_identity
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.job_setup import prepare_job, store_job
-from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import require_empty_directory
 from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
@@ -112,9 +110,6 @@ def _open_start(
             require_empty_directory(directory.root)
         stack.enter_context(store_job(prepared, directory))
         log = StoppedLog(job.scenario, deployment, directory, satellites)
-        if has_started:
-            convert_etcd_keys(log)
-            migrate_run(directory)
         identity = read_identity(directory) if has_started else prepared.identity
         start = HostStart(prepared, identity, log.select_log(identity.log_id), command, reader)
         try:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from orbital_rebalancer.compat.reading.bundle_loads import build_older_charge, list_older_loads
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.protocol.limits import find_required_gauges, validate_limits
 from orbital_rebalancer.records.codec import encode
@@ -44,7 +45,12 @@ def verify_limits(
 
     def validate_against_log(commit_log: Any) -> int | None:
         def read_payloads() -> Iterator[bytes]:
-            return (entry.payload for entry in commit_log.read_entries())
+            yield from (entry.payload for entry in commit_log.read_entries())
+            if older_charge:  # It is appended only when the job continues.
+                yield encode(older_charge)
+
+        payloads = (entry.payload for entry in commit_log.read_entries())
+        older_charge = build_older_charge(list_older_loads(log.directory), payloads)
 
         gauges = read_gauges(log.directory.root)
         if log.host_count > 1:  # Otherwise the history has the debits of every satellite.

@@ -10,7 +10,9 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import read_disk_damage, read_injected_faults
+from orbital_rebalancer.runs.identity import HostOptions
 from orbital_rebalancer.runs.log_guard import read_stored_payloads
+from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runtime.topology import ClusterTopology
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 
@@ -57,15 +59,19 @@ def restore_fault_checkpoint(directory: RunDirectory, host_index: int) -> None:
         sync_path(directory.root)
 
 
-def require_old_disks(job: Job, directory: RunDirectory, topology: ClusterTopology) -> None:
-    """On host 0 of a finished run, raise InputError if a fault would need a deleted old disk."""
+def require_old_disks(
+    job: Job, directory: RunDirectory, options: HostOptions, horizon_s: float
+) -> None:
+    """Raise InputError if a finished run's extension to horizon_s needs a deleted old disk."""
+    if options.host_index or not job.has_faults or directory.injector.exists():
+        return
+    if not directory.summary.exists() or read_json(directory.summary)["reached_target"]:
+        return
     rows = {
         f"row-{index}": fault
         for index, fault in enumerate(job.faults)
         if fault.kind in OLD_COPY_FAULT_KINDS and not fault.roles
     }
-    if topology.host_index or not job.has_faults or directory.injector.exists():
-        return
     records = map(decode_log_record, read_stored_payloads(directory))
     end_s = max(
         (item.schedule.deadline_s for item in records if isinstance(item, Plan)), default=-1
@@ -76,8 +82,9 @@ def require_old_disks(job: Job, directory: RunDirectory, topology: ClusterTopolo
         for key, fault in rows.items()
         if key not in begun_ids
         and max(fault.time_s - fault.duration_s, 0) <= end_s < fault.time_s
-        and fault.time_s < job.scenario.training.horizon_s
+        and fault.time_s < horizon_s
     ]
+    topology = ClusterTopology(job.world.satellite_count, 0, max(len(options.hosts), 1), 0)
     for index in range(topology.host_count):
         is_on_host = topology.get_satellites(index).__contains__
         faults += _find_pending_faults(directory, index, is_on_host).values()

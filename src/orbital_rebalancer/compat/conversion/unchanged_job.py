@@ -5,39 +5,56 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.compat.conversion.module_records import (
+    list_changed_modules,
+    list_refused_hashes,
+)
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.user_code import find_loaded_modules, find_user_code
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.runs.fingerprint import JobDescription, has_input_hash
-from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
+from orbital_rebalancer.runs.fingerprint import (
+    Fingerprinter,
+    JobDescription,
+    has_input_hash,
+    hash_module,
+)
+from orbital_rebalancer.runs.identity import HostOptions, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.module_records import list_changed_modules, list_refused_hashes
+from orbital_rebalancer.runs.stored_inputs import refuse_changes
 from orbital_rebalancer.runs.stored_job_checks import list_world_changes
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.weight_signatures import find_changed_tensor
 
 
-def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: Job) -> None:
+def require_unchanged_job(directory: RunDirectory, options: HostOptions, job: Job) -> None:
     """Raise InputError, which names each changed key and file. The product's code may differ."""
     stored = read_identity(directory)
-    changes = list(_list_changes(directory, stored.description, identity.description, job))
-    if stored.options != identity.options:
+    changes = list(_list_changes(directory, stored.description, _describe_job(job), job))
+    if stored.options != options:
         changes.append(f"the host options were {stored.options}")
     if not changes and stored.format_version == 1:
         changes += _list_changed_tiles(directory, job)
     if not changes:
         changes += list_world_changes(directory, job)
-    if changes:
-        raise InputError(
-            f"{directory.root} cannot continue as another job: {'; '.join(changes)}. Undo that "
-            "and use `resume`, or start a run in a new directory."
-        )
+    refuse_changes(directory, changes)
+
+
+def _describe_job(job: Job) -> JobDescription:
+    """Return what an earlier release would have recorded in run.json."""
+    description = Fingerprinter().describe_job(job.scenario, job.dataset)
+    paths = find_loaded_modules(description.module_hashes)
+    hashes = {name: hash_module(path) for name, path in paths.items()}
+    description = replace(description, loaded_module_hashes=hashes)
+    if is_import_path(job.scenario.training.model):
+        return replace(description, weight_signatures=job.trainer.model.weight_signatures)
+    return description
 
 
 def _list_changes(
@@ -45,10 +62,7 @@ def _list_changes(
 ) -> Iterator[str]:
     settings = read_accepted_settings(directory)
     for key, value in current.settings.items():
-        is_allowed = is_resumable_key(key)
-        if key == "training.horizon_s":
-            is_allowed = value >= settings[key]
-        if value != settings[key] and not is_allowed:
+        if value != settings[key] and not is_resumable_key(key):
             yield f"{key} was {settings[key]!r} and is {value!r}"
     paths = get_input_paths(job.scenario)
     for key, content_hash in current.input_hashes.items():
@@ -56,8 +70,7 @@ def _list_changes(
             continue
         if key in REQUIRED_COLUMNS and has_input_hash(key, Path(paths[key]), expected):
             continue
-        if key != "training.model":
-            yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
+        yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
     if stored.weight_signatures is not None and (
         name := find_changed_tensor(stored.weight_signatures, current.weight_signatures or {})
     ):

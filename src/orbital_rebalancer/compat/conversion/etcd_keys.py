@@ -5,17 +5,18 @@ from urllib.parse import quote
 
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.run_files import read_log_head
 from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.runs.identity import RunIdentity, read_identity, write_identity
 from orbital_rebalancer.runs.log_guard import build_violation
-from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
+from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.history_handover import delete_handovers, list_handovers
 from orbital_rebalancer.runtime.tensor_replication import open_handover_log
 from orbital_rebalancer.storage.commit_log import LogCorruptError
 
+_LOGS_PREFIX = "/orbital-rebalancer/1/"
 _ARCHIVED_PREFIX = "/orbital-rebalancer/archived/"
 
 
@@ -47,6 +48,7 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
             genesis = decode_log_record(old_log.read_entry(0).payload)
             if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
                 return identity.run_id
+            _save_debits(log, run_name)
             _copy_handovers(old, new := log.select_log(run_id))
             with contextlib.closing(new.open_etcd_log()) as new_log:
                 restore_run(new_log, run_name, old_log)
@@ -57,6 +59,26 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
         old_log.delete_log()
     delete_handovers(old.deployment, log.scenario)
     return run_id
+
+
+def _read_values(log: StoppedLog, key: str, range_end: str = "") -> list[bytes]:
+    from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
+
+    endpoints, credentials = log.scenario.cluster.etcd_endpoints, log.deployment.credentials
+    request = rpc.RangeRequest(key=key.encode(), range_end=range_end.encode())
+    timeout_s = log.scenario.cluster.stall_timeout_s
+    with contextlib.closing(EtcdClient(endpoints, credentials, timeout_s)) as client:
+        return [item.value for item in client.call("Range", request).kvs]
+
+
+def _save_debits(log: StoppedLog, run_name: str) -> None:
+    """Format version 7 kept each LoadDebited event in etcd. A lost host's has no other copy."""
+    prefix = f"{_LOGS_PREFIX}{quote(run_name, safe='')}/debits"
+    path = log.directory.replicated_debits
+    if lines := set(_read_values(log, f"{prefix}/", f"{prefix}0")):
+        lines.update(path.read_bytes().splitlines() if path.exists() else ())
+        publish_file(path, [b"\n".join(sorted(lines)), b"\n"])
+        sync_path(log.directory.root)
 
 
 def _copy_handovers(old: StoppedLog, new: StoppedLog) -> None:
@@ -71,16 +93,12 @@ def _copy_handovers(old: StoppedLog, new: StoppedLog) -> None:
 
 def _refuse_outdated_copy(log: StoppedLog, identity: RunIdentity) -> None:
     """Format version 7 recorded the length at which each job of several hosts finished."""
-    from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
-
     if log.host_count == 1 or identity.options.host_index or not identity.run_id:
         return
     key = f"{_ARCHIVED_PREFIX}{quote(identity.options.run_name, safe='')}/{identity.run_id}"
-    endpoints, credentials = log.scenario.cluster.etcd_endpoints, log.deployment.credentials
-    with contextlib.closing(EtcdClient(endpoints, credentials, SNAPSHOT_TIMEOUT_S)) as client:
-        markers = client.call("Range", rpc.RangeRequest(key=key.encode())).kvs
-    if markers and (length := read_log_head(log.directory).length) < int(markers[0].value):
+    markers = _read_values(log, key)
+    if markers and (length := read_log_head(log.directory).length) < int(markers[0]):
         raise build_violation(
             f"{log.directory.commit_log} has {length} entries, but the job finished with "
-            f"{int(markers[0].value)} in another directory of host 0"
+            f"{int(markers[0])} in another directory of host 0"
         )

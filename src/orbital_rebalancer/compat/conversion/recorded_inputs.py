@@ -10,7 +10,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.stored_readers import (
-    has_started_before_format_4,
+    read_first_format_version,
     select_stored_readers,
 )
 from orbital_rebalancer.scenario.imports import is_import_path
@@ -28,16 +28,11 @@ def restore_recorded_inputs(inputs: Inputs, directory: RunDirectory) -> Inputs:
     if has_old_split and not inputs.scenario.data.split_by_tile:
         with select_stored_readers(directory):
             inputs = load_inputs(apply_overrides(inputs.scenario, {"data.split_by_tile": True}))
-    if not has_started_before_format_4(directory):
+    if read_first_format_version(directory) not in (1, 2, 3):
         return inputs
     input_hashes = read_identity(directory).description.input_hashes
     if "constellation.contacts" in input_hashes and directory.contacts.exists():
         inputs = _restore_contacts(inputs, directory)
-    return restore_legacy_model(inputs)
-
-
-def restore_legacy_model(inputs: Inputs) -> Inputs:
-    """Return inputs with the model's layout and metadata from before format version 4."""
     if is_import_path(inputs.scenario.training.model):
         inputs = replace(inputs, has_legacy_layout=True)
     return _remove_source_unit(inputs)
