@@ -1,12 +1,11 @@
 """The competitor that downlinks a class-balanced sample, and trains on it on the ground.
 
 The training is real, and finds the smallest sample that reaches the target. The link time is
-computed, and favours this competitor: every ground contact carries tiles of the right class at its
-full rate from time 0, whatever the batteries hold, and the training takes no time.
+computed, and favours this competitor: every ground contact carries tiles of the right class from
+time 0, as fast as its rate and the sender's battery allow. Relaying and training cost nothing.
 """
 
 import bisect
-import functools
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,12 +13,12 @@ from typing import NamedTuple
 
 import numpy as np
 from design import Run, build_scenario
-from scipy.optimize import brentq
 
 from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.base.parallel import map_in_workers
-from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
+from orbital_rebalancer.prediction.ground_training import estimate_sample_downlink
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import find_target_round
@@ -81,22 +80,6 @@ def find_smallest_sample(scenario: Scenario) -> int:
     return len(pool) * CLASS_TILE_COUNTS[index]
 
 
-def compute_downlink_time(world: World, bits: float) -> float:
-    """Return the time at which the downlinks, all at their full rates, have carried bits."""
-
-    @functools.cache
-    def compute_surplus(end_s: float) -> float:
-        indices = world.contacts.get_overlapping(0, end_s)
-        rows = world.contacts.rows[indices]
-        rows = rows[rows["target"] >= world.satellite_count]
-        return float((rows["end_s"].clip(max=end_s) - rows["start_s"]) @ rows["rate_bps"]) - bits
-
-    end_s = 100.0
-    while compute_surplus(end_s) < 0:
-        end_s *= 1.3
-    return float(brentq(compute_surplus, 0, end_s, xtol=0.01))
-
-
 def measure_ground_training(
     runs: Sequence[Run], data_directory: Path, job_count: int
 ) -> list[GroundResult]:
@@ -114,7 +97,7 @@ def measure_ground_training(
         scenario = scenarios[run]
         tile_count, rate_bps = tile_counts[get_job_key(scenario)], scenario.ground.rate_bps
         bits = 8 * scenario.data.tile_bytes * tile_count
-        time_s = round(compute_downlink_time(build_world(scenario), bits), 1)
+        time_s = round(estimate_sample_downlink(build_world(scenario), bits), 1)
         energy_wh = round(scenario.energy.transmit_w * bits / rate_bps / 3600, 1)
         return GroundResult(run.scenario, run.seed, tile_count, time_s, energy_wh, rate_bps)
 

@@ -1,10 +1,15 @@
 """Estimates the alternative to training in orbit: downlinking a sample and training on it."""
 
 import math
+from collections.abc import Callable
+from functools import partial
+from operator import itemgetter
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import MIN_GAP, get_effective_target, get_profile
@@ -35,13 +40,38 @@ def estimate_ground_training(
     tile_count = float(np.minimum(label_counts.sum(0), class_tile_count).sum())
     bits = 8 * scenario.data.tile_bytes * tile_count
     limit_s = min(training.horizon_s, world.contacts.end_s)
-    downlink_s = estimate_ground_transfer(world, 0.0, bits, is_uplink=False)
-    sample_flops = scenario.get_satellite_flops() / training.tiles_per_s
-    time_s = downlink_s + EPOCH_COUNT * tile_count * sample_flops / scenario.ground.flops
+    training_s = EPOCH_COUNT * tile_count * scenario.get_sample_flops() / scenario.ground.flops
+    time_s = estimate_sample_downlink(world, bits) + training_s
     return None if profile.unreachable_reason or time_s > limit_s else time_s
 
 
-def estimate_ground_transfer(world: World, start_s: float, bits: float, is_uplink: bool) -> float:
+def estimate_sample_downlink(world: World, bits: float) -> float:
+    """Return the mission time by which all downlinks have carried bits, within the batteries."""
+    return estimate_ground_transfer(world, 0.0, bits, False, partial(_limit_rates, world.energy))
+
+
+def _limit_rates(energy: EnergyModel, downlinks: RecordArray) -> FloatArray:
+    """Return the mean rate that each CONTACT row's source can afford, from the initial levels."""
+    rates_bps, spent_wh = downlinks["rate_bps"].copy(), np.zeros(len(energy.initial_wh))
+    for index in downlinks["end_s"].argsort(kind="stable").tolist():
+        source, start_s, end_s = downlinks[["source", "start_s", "end_s"]][index].tolist()
+        start_s, end_s = max(start_s, 0.0), min(end_s, energy.end_s)
+        levels_wh = energy.initial_wh - spent_wh + energy.get_net_income_wh(0.0, start_s)
+        levels_wh = levels_wh.clip(max=energy.battery_wh) + energy.get_net_income_wh(start_s, end_s)
+        spare_wh = max((levels_wh - energy.get_floors(end_s))[source], 0)
+        if (required_wh := energy.transmit_w[source] * (end_s - start_s) / HOUR_S) > spare_wh:
+            rates_bps[index] *= spare_wh / required_wh
+        spent_wh[source] += min(required_wh, spare_wh)
+    return rates_bps
+
+
+def estimate_ground_transfer(
+    world: World,
+    start_s: float,
+    bits: float,
+    is_uplink: bool,
+    compute_rates: Callable[[RecordArray], FloatArray] = itemgetter("rate_bps"),
+) -> float:
     """Return the seconds after start_s in which all uplinks, or all downlinks, carry bits."""
     count = world.satellite_count
     max_span_s, span_s = min(world.energy.end_s - start_s, MAX_SATELLITE_SECONDS / count), WINDOW_S
@@ -56,7 +86,9 @@ def estimate_ground_transfer(world: World, start_s: float, bits: float, is_uplin
             0, span_s
         )
         order = times_s.argsort(kind="stable")
-        rates_bps = np.concatenate([[0.0], rows["rate_bps"], -rows["rate_bps"]])[order].cumsum()
+        rows["end_s"] = rows["end_s"].clip(max=start_s + span_s)
+        rates_bps = compute_rates(rows)
+        rates_bps = np.concatenate([[0.0], rates_bps, -rates_bps])[order].cumsum()
         sent_bits = np.append(0, (rates_bps[:-1] * np.diff(times_s[order])).cumsum())
         if sent_bits[-1] >= bits or span_s == max_span_s:
             break

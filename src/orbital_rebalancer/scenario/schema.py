@@ -343,7 +343,11 @@ class TrainingSettings(Section, frozen=True):
         bool, describe_key("Stop below the target once the accuracy no longer improves.")
     ] = True
     energy_budget_wh: Annotated[
-        Positive | None, describe_key("The most that the job may spend, over all satellites.")
+        Positive | None,
+        describe_key(
+            "The most that all satellites together may spend besides their idle load. The job "
+            "stops there, as at the horizon."
+        ),
     ] = None
 
     def get_sampler(self, algorithm: str | None = None) -> str:
@@ -465,8 +469,11 @@ class Scenario(Section, frozen=True):
     variants: dict[str, dict[str, Any]] = field(default_factory=dict)
     """Named sets of overrides, each by dotted key."""
 
+    def get_sample_flops(self) -> float:
+        """Return the nominal operations of training on one tile."""
+        return 5e11 * (self.training.model_bytes / 1e8) * (self.data.tile_bytes / 27e6)
+
     def get_satellite_flops(self) -> float:
         """Return training.flops, or its default."""
         training = self.training
-        tile_flops = 5e11 * (training.model_bytes / 1e8) * (self.data.tile_bytes / 27e6)
-        return training.flops or min(training.tiles_per_s * tile_flops, 1e12)
+        return training.flops or min(training.tiles_per_s * self.get_sample_flops(), 1e12)
