@@ -1,9 +1,10 @@
 from unittest.mock import Mock
 
+import orbital_rebalancer as orbital
 from orbital_rebalancer.planning import forecast
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 
 def test_a_forecast_is_reused_until_an_input_changes(tmp_path, monkeypatch):
@@ -19,3 +20,12 @@ def test_a_forecast_is_reused_until_an_input_changes(tmp_path, monkeypatch):
         )
     assert summaries[0] == summaries[1] != summaries[2]
     assert spy.call_count == 3
+
+
+def test_an_extended_run_has_the_forecast_of_its_new_horizon(tmp_path):
+    scenario = load_scenario(None, {"training.horizon_s": 4, "planner.policy": "none"})
+    assert orbital.run(scenario, output=tmp_path).summary["predicted_mission_time_s"] is None
+    summary = orbital.resume(tmp_path, ["training.horizon_s=3000"]).summary
+    plan = orbital.plan(apply_overrides(scenario, {"training.horizon_s": 3000})).summary
+    for key in "predicted_mission_time_s", "ground_training_s":
+        assert summary[key] == plan[key] > 0

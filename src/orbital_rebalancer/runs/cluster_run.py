@@ -5,8 +5,6 @@ import dataclasses
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-
 from orbital_rebalancer.base.descriptors import advance_log_offsets
 from orbital_rebalancer.base.errors import (
     DivergenceError,
@@ -16,14 +14,11 @@ from orbital_rebalancer.base.errors import (
 )
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.prediction.calibration import read_profile
-from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.finishing import verify_stores
-from orbital_rebalancer.runs.forecasts import load_forecast
-from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.forecasts import discard_outdated_forecast, write_forecast
 from orbital_rebalancer.runs.job_setup import PreparedJob
 from orbital_rebalancer.runs.outputs import write_json
 from orbital_rebalancer.runs.results import write_results
@@ -70,10 +65,11 @@ def run_cluster(
         log_offsets = stack.enter_context(contextlib.ExitStack())
         log_offsets.enter_context(advance_log_offsets())
         tasks, settings = list[Task](), job.scenario.cluster
+        discard_outdated_forecast(job.scenario, directory)
         if host_index == 0 and not directory.forecast.exists():
             timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
-            write_forecast = partial(_write_forecast, prepared.inputs, directory)
-            tasks.append(Task("the forecast", write_forecast, *timeouts_s))
+            run_forecast = partial(write_forecast, prepared.inputs, directory)
+            tasks.append(Task("the forecast", run_forecast, *timeouts_s))
             stack.callback(tasks[0].close)
         write_inventory = partial(verify_stores, job, log.deployment, directory)
         try:
@@ -121,19 +117,3 @@ def _describe_activity(directory: RunDirectory) -> tuple[object, ...]:
     """Return a value that changes once host 0 takes part in a term, or fetches a host's files."""
     paths = (*directory.history.glob("host-[!0]*"), *directory.tensors.glob("*"))
     return find_last_terms(directory), {path: path.stat().st_size for path in paths}
-
-
-def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
-    """Predict the run from the initial state alone, beside the start of the cluster."""
-    forecast = load_forecast(
-        inputs.scenario,
-        inputs.world,
-        inputs.label_counts,
-        inputs.class_names,
-        read_profile(directory),
-    )
-    values = msgspec.structs.asdict(forecast)
-    values["ground_training_s"] = estimate_ground_training(
-        inputs.scenario, inputs.world, inputs.label_counts, read_profile(directory)
-    )
-    write_json(directory.forecast, values)

@@ -1,7 +1,7 @@
-"""Caches the outline of a forecast for `validate`, `run` and `report`.
+"""Caches the outline of a forecast, and stores a run's in forecast.json.
 
-Only calls with equal options share one. For a large fleet, `validate` limits max_epoch_count,
-and `run` does not.
+`run` and `report` pass no options, so they show the forecast of `plan`. `validate` limits
+max_epoch_count for a large fleet, since it only estimates the resources.
 """
 
 import gc
@@ -18,8 +18,13 @@ from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_rec
 from orbital_rebalancer.jobs.encoding import hash_constellation
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.registry import read_table_counts
-from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
+from orbital_rebalancer.prediction.ground_training import estimate_ground_training
+from orbital_rebalancer.records.log import get_stopping_limits
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import describe_settings, hash_product_code
+from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.outputs import read_json, write_json
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -93,3 +98,22 @@ def load_forecast(
     with lock_entry(key):
         write_record(path, summary)
     return summary
+
+
+def write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
+    """Predict the run from its initial state and present limits. Call it in a worker process."""
+    scenario, world, label_counts = inputs.scenario, inputs.world, inputs.label_counts
+    profile = read_profile(directory)
+    forecast = load_forecast(scenario, world, label_counts, inputs.class_names, profile)
+    values = {
+        "ground_training_s": estimate_ground_training(scenario, world, label_counts, profile),
+        "limits": get_stopping_limits(scenario.training),
+    }
+    write_json(directory.forecast, msgspec.structs.asdict(forecast) | values)
+
+
+def discard_outdated_forecast(scenario: Scenario, directory: RunDirectory) -> None:
+    """Delete forecast.json unless it was made for the stopping limits of scenario."""
+    limits = msgspec.to_builtins(get_stopping_limits(scenario.training))
+    if directory.forecast.exists() and read_json(directory.forecast).get("limits") != limits:
+        directory.forecast.unlink()
