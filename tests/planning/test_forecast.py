@@ -95,13 +95,7 @@ def test_forecast_without_a_downlink_is_infeasible():
 
 @pytest.mark.parametrize(
     ("reached_count", "options", "expected_count"),
-    [
-        (4, {}, 7),
-        (4, {"is_baseline": True}, 7),
-        (1, {}, 6),
-        (1, {"is_baseline": True}, 4),
-        (4, {"max_epoch_count": 2}, 2),
-    ],
+    [(4, {}, 7), (1, {}, 6), (4, {"max_epoch_count": 2}, 2)],
 )
 def test_forecast_schedules_only_what_its_work_limit_allows(
     monkeypatch, reached_count, options, expected_count
@@ -112,6 +106,53 @@ def test_forecast_schedules_only_what_its_work_limit_allows(
     arguments = scenario, world, np.full((4, 10), 20000), CLASS_NAMES, build_profile(scenario)
     forecast = forecast_run(Planner(*arguments), **options)
     assert forecast.phases[0].round_count == expected_count < forecast.round_count
+
+
+def test_policy_has_one_forecast_whether_it_is_chosen_or_an_alternative(monkeypatch):
+    monkeypatch.setattr("orbital_rebalancer.planning.forecast.MAX_HOP_COUNT", 56)
+    contacts = connect_pairs([(4, 0)], 0, 30) + connect_pairs([(4, 0)], 200)
+    forecasts = [
+        explain_plan(
+            build_planner(
+                *build_table_world(4, contacts, {"planner.policy": policy}), np.full((4, 10), 20000)
+            )
+        ).forecasts["none"]
+        for policy in ("none", "planned")
+    ]
+    chosen, alternative = ((item.mission_time_s, item.phases) for item in forecasts)
+    assert chosen == alternative
+
+
+def test_algorithm_table_has_no_job_that_outlasts_the_horizon():
+    """Only the tiles that sat1 sends to the leader give it all classes."""
+    contacts = connect_pairs([(4, 0), (2, 3)]) + connect_pairs([(0, 1)], 0, 300)
+    overrides = {"training.aggregator": "orbit", "training.algorithm": "shampoo"}
+    overrides |= {"planner.policy": "planned", "training.min_participation": "auto"}
+    overrides |= {"training.tiles_per_s": 2, "training.target_accuracy": 0.85}
+    label_counts = np.repeat(5000 * np.array([[1, 0], [0, 1], [1, 0], [1, 0]]), 5, 1)
+    scenario, world = build_table_world(4, contacts, overrides)
+    explanation = explain_plan(build_planner(scenario, world, label_counts))
+    assert explanation.forecasts["planned"].reaches_target
+    assert [row.placement for row in explanation.algorithms] == ["final"]
+    assert explanation.algorithms[0].mission_time_s < scenario.training.horizon_s
+
+
+def test_lease_and_final_checkpoints_are_reported_as_store_and_forward():
+    """Three checkpoints take as long as 0.75 models, which is 600 s at 1 Mbit/s."""
+    forecast = forecast_run(build_mesh_planner({"training.aggregator": "orbit"}, 1e6))
+    assert forecast.time_use.store_and_forward_s == pytest.approx(600, rel=0.05)
+    assert sum(forecast.time_use) == pytest.approx(forecast.mission_time_s)
+
+
+@pytest.mark.parametrize("max_epoch_count", [2, 160])
+def test_final_checkpoints_span_passes_that_are_too_short_for_them(max_epoch_count):
+    """They need 600 s of link time, and a pass of 250 s starts every 500 s."""
+    passes_s = [(start_s, start_s + 250) for start_s in range(0, 9000, 500)]
+    overrides = {"training.aggregator": "orbit", "training.tiles_per_s": 0.5}
+    planner = build_mesh_planner(overrides, 1e6, 2e9, passes_s)
+    training_s = forecast_run(build_mesh_planner(overrides, 2e9)).mission_time_s
+    forecast = forecast_run(planner, max_epoch_count=max_epoch_count)
+    assert 1000 < forecast.mission_time_s - training_s < 2000
 
 
 def build_mesh_planner(overrides, downlink_bps=2e7, sat0_bps=2e9, passes_s=((),)):

@@ -40,3 +40,7 @@ def measure_energy_ratio(directory, first_pass_s, downlink_bps, overrides=()):
 def test_forecast_omits_the_rounds_that_a_leader_skips_in_a_gap(tmp_path, min_participation):
     overrides = [f"training.min_participation={min_participation}"]
     assert measure_energy_ratio(tmp_path, 10, 1e9, overrides) == pytest.approx(1, rel=0.25)
+
+
+def test_forecast_includes_the_gap_after_a_pass_that_is_too_short(tmp_path):
+    assert measure_energy_ratio(tmp_path, first_pass_s=65, downlink_bps=1e5) > 0.5

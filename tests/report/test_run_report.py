@@ -207,7 +207,7 @@ def test_a_nearer_horizon_keeps_the_lower_bound_of_a_forecast():
         }
         inputs = load_inputs(load_scenario(None, overrides | {"training.target_accuracy": 0.7}))
         arguments = inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
-        return load_forecast(inputs.scenario, *arguments, is_baseline=True)
+        return load_forecast(inputs.scenario, *arguments)
 
     reached = predict_time(20_000)
     missed = predict_time(0.95 * reached.mission_time_s)

@@ -31,6 +31,7 @@ TIME_USE_NAMES = {
     "link_s": "on links",
     "contact_wait_s": "waiting for contacts",
     "energy_wait_s": "waiting for energy",
+    "store_and_forward_s": "on leases, handovers and the last checkpoints",
 }
 
 

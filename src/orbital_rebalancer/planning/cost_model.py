@@ -21,6 +21,8 @@ from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
 from orbital_rebalancer.planning.snapshots import estimate_arrival
+from orbital_rebalancer.planning.stock import StockGrowth, predict_stock_growth
+from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import bind_held_counts
@@ -63,8 +65,8 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
 
 
 def count_final_bits(scenario: Scenario) -> float:
-    """Return the size of two checkpoints. The first of the last three is already under way."""
-    return 2 * 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+    """Return the size of the checkpoints with which the ground confirms the target."""
+    return STREAK_LENGTH * 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
 
 
 def count_distinct_tiles(
@@ -95,13 +97,17 @@ class CostModel:
     overrun: float
 
     def predict_outcome(self, action: Action) -> Outcome:
+        """Return the rest of the job under action. A stock has the time of the leader's path."""
+        if (path := self.cohorts.path) and action.target_name == STOCK:
+            ideal = self.roll_forward(action._replace(target_name=IDEAL))
+            time_s = max(path.finish_s - self.snapshot.time_s, ideal.time_s)
+            return ideal._replace(time_s=time_s, expected_s=time_s)
+        return self.roll_forward(action)
+
+    def roll_forward(self, action: Action) -> Outcome:
         """Roll the placement, the batteries and the progress forward, period by period."""
         option, start_s = self.options[action.option_index], self.snapshot.time_s
         (cost, _, server_s), path = option.demand[:3], self.cohorts.path
-        if path and action.target_name == STOCK:
-            ideal = self.predict_outcome(action._replace(target_name=IDEAL))
-            time_s = max(path.finish_s - start_s, ideal.time_s)
-            return ideal._replace(time_s=time_s, expected_s=time_s)
         server_s = compute_step_duration(self.scenario, cost) if path else server_s
         link_s = estimate_link_time(cost, self.cohorts.mean_size, self._rates_bps[:2])
         training_s = float(compute_work(cost, action.sample_total)) / self._tiles_per_s
@@ -138,7 +144,10 @@ class CostModel:
 
         for period, (first_s, last_s) in enumerate(pairwise(self.cohorts.active_bounds_s.tolist())):
             duration_s, earlier_counts, unmoved_share = last_s - first_s, counts, 0.0
-            if last_s > self.planning_s and has_move and sums[-1][0] < remaining:
+            if action.target_name == STOCK:  # The members share it.
+                shares = self.stock_growth.counts[period] / self.cohorts.mean_size
+                counts = np.maximum(first_counts, shares)
+            elif last_s > self.planning_s and has_move and sums[-1][0] < remaining:
                 counts, energy_wh, time_share = self._predict_move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
                     delay_s = max(self.planning_s + round_s - first_s, 0)
@@ -215,6 +224,16 @@ class CostModel:
         """Per class: what each member of a typical cohort would hold if it had all the tiles."""
         return np.asarray(self.snapshot.held_counts.sum(0) / self.cohorts.mean_size)
 
+    @cached_property
+    def stock_growth(self) -> StockGrowth:
+        subnets, tile_bits = find_subnets(self.world), 8 * self.scenario.data.tile_bytes
+        return predict_stock_growth(self.cohorts, subnets, self.snapshot.held_counts, tile_bits)
+
+    @cached_property
+    def final_downlink_s(self) -> float:
+        """The link time of the final checkpoints of a leader in orbit."""
+        return count_final_bits(self.scenario) / self._rates_bps[2]
+
     def _estimate_ground_link_energy(
         self, action: Action, round_count: float, active_s: float
     ) -> float:
@@ -276,7 +295,7 @@ class CostModel:
         time_s += self.search_delay_s
         if self.cohorts.path is None:
             return time_s + (excess and self._final_gap_s)
-        downlink_s = count_final_bits(self.scenario) / self._rates_bps[2]
+        downlink_s = self.final_downlink_s
         contact_s = self._downlink_times_s[bounds_s[1:].searchsorted(time_s + downlink_s)]
         if contact_s > bounds_s[-1]:
             contact_s = bounds_s[-1] + self._final_gap_s

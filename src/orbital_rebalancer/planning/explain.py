@@ -9,10 +9,11 @@ import msgspec
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.parallel import map_in_workers, start_call, start_map
-from orbital_rebalancer.planning.actions import Outcome
+from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
+from orbital_rebalancer.planning.verification import verify_outcome
 
 CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
 """The floor policies on the curve, relative to the mean count of a satellite and class."""
@@ -61,13 +62,13 @@ def explain_plan(planner: Planner) -> PlanExplanation:
 
     def forecast_policy(name: str) -> Forecast:
         variant = planner.build_variant(planner=replace(scenario.planner, policy=name))
-        return forecast_run(variant, has_details=name == policy, is_baseline=name != policy)
+        return forecast_run(variant, has_details=name == policy)
 
     def predict_outcome(budget_wh: float | None) -> Outcome:
         training = replace(scenario.training, energy_budget_wh=budget_wh)
         strategy = planner.build_variant(training=training).strategy
         snapshot = planner.build_initial_snapshot()
-        return strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
+        return strategy.predict_outcome(snapshot, planner.restore_state(snapshot))
 
     def predict_budgets() -> list[Outcome]:
         base = predict_outcome(scenario.training.energy_budget_wh)
@@ -108,8 +109,10 @@ def _compare_algorithms(
     snapshot, estimates = build_initial_snapshot(planner.world, counts), []
     state = planner.restore_state(snapshot)
     search = planner.strategy.build_search(snapshot, state, chosen.mission_time_s)
-    for action in search.list_unmoved_actions(chosen.aggregator == "orbit"):
-        if (outcome := search.predict_outcome(action)).time_s < math.inf:
+    for action in search.list_unmoved_actions(is_in_orbit := chosen.aggregator == "orbit"):
+        decision = Decision(action, search.predict_outcome(action))
+        outcome = verify_outcome(search.models[is_in_orbit], decision)
+        if outcome.time_s <= planner.scenario.training.horizon_s:  # as in every forecast
             names = planner.strategy.get_option(action).recipe.algorithm, placement
             sizes = round(action.sample_total), round(outcome.round_count)
             estimates.append(AlgorithmEstimate(*names, *sizes, outcome.round_s, outcome.time_s))

@@ -11,18 +11,20 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.actions import Decision, Outcome
+from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.cost_model import count_final_bits
 from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
+from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 
@@ -31,10 +33,8 @@ MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
 IDLE_EPOCH_RATIO = 4
 """Including those without a round or a transfer, the epochs may be this many times as many."""
-SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.5, 4.5
+SPLIT_HOP_COUNT = 2.5
 """An epoch that reaches under half of the fleet counts as this many hops per satellite."""
-SLOT_SATELLITE_COUNT = 800
-"""A baseline of this many satellites solves once per router slot, and a smaller one more often."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
 MIN_INTERVAL_RATIO = 1.35
@@ -90,47 +90,41 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def forecast_run(
-    planner: Planner,
-    has_details: bool = False,
-    max_epoch_count: int = MAX_EPOCH_COUNT,
-    is_baseline: bool = False,
+    planner: Planner, has_details: bool = False, max_epoch_count: int = MAX_EPOCH_COUNT
 ) -> Forecast:
     """Predict the run of planner's scenario. Raise InfeasibleError if it cannot start."""
     scenario, world, training = planner.scenario, planner.world, planner.scenario.training
-    snapshots, schedules, stop_reason = _schedule_epochs(planner, max_epoch_count, is_baseline)
+    snapshots, schedules, stop_reason = _schedule_epochs(planner, max_epoch_count)
     final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
     progresses = np.maximum.accumulate([state.progress.progress for state in states])
-
-    def get_overhead_s(snapshot: PlannerInput) -> float:
-        """The ground's own epochs include ground.round_overhead_s."""
-        return 0.0 if snapshot.leader is None else scenario.ground.round_overhead_s
 
     def predict_end(progress: float) -> tuple[float, Outcome]:
         """Return when a model with that progress is on the ground, and the unscheduled part."""
         if (index := int(progresses.searchsorted(progress))) < len(snapshots):
             times_s = [snapshot.time_s for snapshot in snapshots]
             time_s = float(np.interp(progress, progresses, times_s))
-            ground, bits = world.satellite_count, count_final_bits(scenario)
-            arrival_s = estimate_arrival(world, snapshots[index], ground, bits)
-            commit_s = arrival_s + get_overhead_s(snapshots[index])
-            return time_s + (commit_s - times_s[index]), Outcome(0.0)
+            return time_s + _predict_delivery(planner, snapshots[index]), Outcome(0.0)
         if stop_reason:
             return math.inf, Outcome(0.0)
         state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
-        outcome = planner.strategy.decide(final, state).outcome
-        if state.path.stock_count and final.leader is not None:
-            # Only the path search follows the tiles that travel with the leader.
-            job_s = state.path.finish_s - schedules[0].deadline_s
+        outcome, path = planner.strategy.predict_outcome(final, state), state.path
+        if final.leader is None:
+            return final.time_s + outcome.time_s, outcome
+        if path.stock_count and not path.is_stock_extrapolated:
+            # The path search has followed the tiles that travel with the leader to the job's end.
+            job_s = path.finish_s - schedules[0].deadline_s
             outcome = outcome._replace(time_s=max(progress * job_s - final.time_s, 0))
-        return final.time_s + outcome.time_s + get_overhead_s(final), outcome
+        return final.time_s + outcome.time_s + scenario.ground.round_overhead_s, outcome
 
     predictor = planner.strategy.get_option(states[-1].decision.action).predictor
     _, low, high = estimate_remaining_progress(predictor, ProgressState())
     (time_s, rest), *bounds = map_in_workers(predict_end, [1.0, low, high], 3)
-    scheduled_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
     end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
     lease_end_s = end_s if time_s == end_s else min(final.time_s, end_s)
     lease_energy = predict_lease_energy(planner, snapshots, schedules, rest, lease_end_s)
+    if time_s > end_s:
+        rest = _truncate_outcome(rest, end_s - final.time_s)
+    scheduled_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
     budget_wh = training.energy_budget_wh or math.inf
     min_budget_wh = lease_energy.compute_min_budget(scheduled_wh)
     missed = "the target is not predicted"
@@ -151,12 +145,7 @@ def forecast_run(
     moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in moving)])
     tile_hops = np.concatenate([np.zeros(0, HOP), *map(Schedule.select_tile_hops, moving)])
     tile_count = int(moves["tile_count"].sum()) + round(rest.tile_count)
-    time_uses = (
-        split_epoch_time(schedule, later.time_s, world.contacts.rows)
-        for schedule, later in zip(schedules, snapshots[1:], strict=False)
-    )
-    parts_s = np.sum([TimeUse(), *time_uses], 0)
-    time_use = TimeUse(*(parts_s * end_s / max(parts_s.sum(), 1e-9)).tolist())
+    time_use = _split_time(planner, snapshots, schedules, end_s, is_delivered=time_s == end_s)
     decision = states[min(1, len(schedules))].decision
     return Forecast(
         mission_time_s=end_s,
@@ -166,7 +155,7 @@ def forecast_run(
         ),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
-        round_count=len(rounds) + round(rest.round_count * end_s / time_s),
+        round_count=len(rounds) + round(rest.round_count),
         samples_per_round=sum(int(epoch.sample_counts.sum()) for epoch in rounds)
         / max(trainer_count, 1),
         trainers_per_round=trainer_count / max(len(rounds), 1),
@@ -192,14 +181,12 @@ def forecast_run(
 
 
 def _schedule_epochs(
-    planner: Planner, max_epoch_count: int, is_baseline: bool
+    planner: Planner, max_epoch_count: int
 ) -> tuple[list[PlannerInput], list[Schedule], str | None]:
     """Return the snapshots, the schedules between them, and why the run stops, if it does."""
     snapshots, schedules, hop_count = [planner.build_initial_snapshot()], list[Schedule](), 0.0
     count = planner.world.satellite_count
-    split_count = count * (BASELINE_SPLIT_HOP_COUNT if is_baseline else SPLIT_HOP_COUNT)
-    if is_baseline and count / SLOT_SATELLITE_COUNT > planner.redistributor.interval_share:
-        planner.redistributor.interval_share = count / SLOT_SATELLITE_COUNT
+    split_count = count * SPLIT_HOP_COUNT
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
         if snapshot.time_s >= planner.scenario.training.horizon_s:
             return snapshots, schedules, "the horizon has passed"
@@ -217,6 +204,53 @@ def _schedule_epochs(
         snapshots.append(advance_snapshot(snapshot, schedules[-1], planner.world))
         hop_count += len(hops) if len(hops := schedules[-1].hops) >= count else split_count
     return snapshots, schedules, None
+
+
+def _predict_delivery(planner: Planner, snapshot: PlannerInput) -> float:
+    """Return the time from snapshot until the ground has committed the final checkpoints."""
+    if snapshot.leader is None:
+        return 0.0  # The ground's own epochs include ground.round_overhead_s.
+    world, bits = planner.world, count_final_bits(planner.scenario)
+    request = RouteRequest(snapshot.leader, world.satellite_count, snapshot.time_s, bits)
+    arrival_s = route_bundle(world, request).arrival_s
+    return arrival_s + planner.scenario.ground.round_overhead_s - snapshot.time_s
+
+
+def _truncate_outcome(outcome: Outcome, duration_s: float) -> Outcome:
+    """Return the rounds, moves and energy of the first duration_s of outcome."""
+    share = min(max(duration_s, 0) / max(outcome.time_s, 1e-9), 1)
+    move_share = min(max(duration_s, 0) / max(outcome.delivery_s, 1e-9), 1)
+    return outcome._replace(
+        round_count=share * outcome.round_count,
+        training_wh=share * outcome.training_wh,
+        tile_count=move_share * outcome.tile_count,
+        transfer_wh=move_share * outcome.transfer_wh,
+    )
+
+
+def _split_time(
+    planner: Planner,
+    snapshots: list[PlannerInput],
+    schedules: list[Schedule],
+    end_s: float,
+    is_delivered: bool,
+) -> TimeUse:
+    """Split end_s by cause. The rest of the job has the shares of the scheduled epochs.
+
+    Leases and the final delivery do not recur, so they are not scaled.
+    """
+    final, contacts = snapshots[-1], planner.world.contacts.rows
+    parts_s, single_s = np.zeros(len(TimeUse())), 0.0
+    for schedule, later in zip(schedules, snapshots[1:], strict=True):
+        time_use = split_epoch_time(schedule, schedule.deadline_s, contacts)
+        gap_s, is_handover = later.time_s - schedule.deadline_s, schedule.leader is not None
+        parts_s += time_use._replace(store_and_forward_s=gap_s * is_handover)
+        single_s += gap_s * (not is_handover)
+    if is_delivered and end_s > final.time_s:
+        single_s += min(_predict_delivery(planner, final), end_s - final.time_s)
+    single_s = min(single_s, end_s)
+    time_use = TimeUse(*(parts_s * (end_s - single_s) / max(parts_s.sum(), 1e-9)).tolist())
+    return time_use._replace(store_and_forward_s=time_use.store_and_forward_s + single_s)
 
 
 def _name_limit(planner: Planner, final: PlannerInput, first: Decision, time_use: TimeUse) -> str:

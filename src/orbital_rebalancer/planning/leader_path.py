@@ -90,6 +90,8 @@ class LeaderPath(msgspec.Struct, frozen=True):
     uplink_s: float = 0.0
     """The time that pretrained weights add to the lease."""
     isolation: Isolation | msgspec.UnsetType = msgspec.UNSET
+    is_stock_extrapolated: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set if a path with a stock ends before the job. finish_s then only ranks it among paths."""
 
     def get_leaders(self, times_s: ArrayLike) -> IntArray:
         """Return the leader at each of times_s, or -1 before the lease can arrive."""
@@ -166,6 +168,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, INITIAL_RECENCY)
     predecessors = np.tile(satellites, (slot_count, 1))
     best, rate_limits = (np.inf, 0.0, 0, -1), _compute_rate_limits(timeline, model)
+    scarce_count = model.scarce_tile_count
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
         if slot:
@@ -190,7 +193,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             tile_counts = np.maximum(cohort_counts, stocks)
             gains = _limit_gains(model, progress, tile_counts, rates * slot_s)
             bits = slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
-            stocks = _receive_tiles(model, stocks, cohort_counts, bits)
+            stocks = receive_tiles(stocks, cohort_counts, bits / model.tile_bits, scarce_count)
         progress += gains
 
         end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
@@ -205,7 +208,9 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         best = min(best, (float(finishes_s[last]), -float(progress[last]), slot, last))
         if best[0] <= end_s:
             break
-    finish_s, _, last_slot, last = best
+    finish_s, negative_progress, last_slot, last = best
+    has_stock = model.subnets is not None
+    is_extrapolated = has_stock and -negative_progress < model.remaining_progress
     starts_s: dict[float, int] = {}
     for slot in range(last_slot, -1, -1):
         if last >= 0 and (slot == 0 or predecessors[slot, last] != last):
@@ -217,7 +222,8 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         finish_s,
         slot_s,
         model.state_bits,
-        float(STOCK_RATIO * model.scarce_tile_count * (model.subnets is not None)),
+        float(STOCK_RATIO * model.scarce_tile_count * has_stock),
+        is_stock_extrapolated=is_extrapolated or msgspec.UNSET,
     )
 
 
@@ -344,13 +350,13 @@ def _limit_gains(
     return np.asarray(-gaps.clip(0) * np.expm1(-steps / (total * limits)))
 
 
-def _receive_tiles(
-    model: PathModel, stocks: FloatArray, limits: FloatArray, link_bits: FloatArray
+def receive_tiles(
+    stocks: FloatArray, limits: FloatArray, link_tile_counts: FloatArray, scarce_tile_count: float
 ) -> FloatArray:
-    """Return the stocks after a link has raised them towards limits, the lowest ones most."""
-    offers = (limits.clip(max=STOCK_RATIO * model.scarce_tile_count) - stocks).clip(0)
-    weights = offers / (stocks + model.scarce_tile_count)
-    scales = TILE_LINK_SHARE * link_bits / model.tile_bits / (weights.sum(1) + 1e-18)
+    """Return the stocks[N, C] after links have raised them towards limits, the lowest ones most."""
+    offers = (limits.clip(max=STOCK_RATIO * scarce_tile_count) - stocks).clip(0)
+    weights = offers / (stocks + scarce_tile_count)
+    scales = TILE_LINK_SHARE * link_tile_counts / (weights.sum(1) + 1e-18)
     return np.asarray(stocks + np.minimum(weights * scales[:, None], offers))
 
 
@@ -369,7 +375,9 @@ def _hand_over(
     if model.subnets is not None:
         history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
         bits = slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
-        received = _receive_tiles(model, model.own_stocks[targets], carried, bits)
+        received = receive_tiles(
+            model.own_stocks[targets], carried, bits / model.tile_bits, model.scarce_tile_count
+        )
         is_leaving = model.subnets[sources] != model.subnets[targets]
         carried[is_leaving] = received[is_leaving]
     mean_rate = model.remaining_progress / (timeline.bounds_s[-1] - timeline.bounds_s[0])

@@ -46,7 +46,6 @@ class Redistributor:
         self._strategy, self._budget = strategy, strategy.budget
         self.router = Router(world, scenario.data.tile_bytes)
         self._capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
-        self.interval_share = TUNING.interval_share
         self.tile_s = self._budget.hop_s * scenario.data.tile_bytes / scenario.training.model_bytes
 
     def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
@@ -149,7 +148,7 @@ class Redistributor:
     def _choose_interval(self, snapshot: PlannerInput, draft: RoundDraft) -> float:
         # Short intervals follow the contacts, but a link's capacity is a whole number of tiles.
         slot_s, epoch_s = TUNING.slot_s, draft.forest.deadline_s - snapshot.time_s
-        share = np.clip(MIN_INTERVAL_TILE_COUNT * self.tile_s / slot_s, self.interval_share, 1)
+        share = np.clip(MIN_INTERVAL_TILE_COUNT * self.tile_s / slot_s, TUNING.interval_share, 1)
         planning_s = self._strategy.charge_planning(snapshot.leader is not None)
         return epoch_s * max(round(share * slot_s / epoch_s), math.ceil(planning_s / epoch_s), 1)
 

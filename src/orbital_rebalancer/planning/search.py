@@ -17,6 +17,11 @@ OVERSPENDING_EXPONENT = 20.0
 """Weight of the log of the excess over the energy budget, so that any affordable action wins."""
 
 
+def _compute_budgeted_energy(outcome: Outcome) -> float:
+    """Return the watt-hours of training.energy_budget_wh that outcome needs, with the margin."""
+    return TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
+
+
 class Search:
     """Branch and bound: no move makes an aggregator and recipe faster than ideal data would."""
 
@@ -26,7 +31,7 @@ class Search:
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
         has_begun = model.snapshot.round_count > 0
-        self.lease_cost = TUNING.lease_tolerance + has_begun * TUNING.restart_tolerance
+        self._lease_cost = TUNING.lease_tolerance + has_begun * TUNING.restart_tolerance
         self._has_moved = not np.array_equal(model.snapshot.held_counts, model.initial_counts)
         self.predict_outcome: Callable[[Action], Outcome] = cache(
             lambda action: self._get_model(action).predict_outcome(action)
@@ -44,16 +49,21 @@ class Search:
     def compute_cost(self, action: Action) -> float:
         """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
         outcome = self.predict_outcome(action)
-        energy_wh = TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
-        excess = math.log(max(energy_wh / max(self._remaining_wh, 1e-12), 1))
         return (
-            math.log(outcome.expected_s)
-            + TUNING.time_tolerance * math.log2(energy_wh)
+            self.compute_aggregator_cost(action, outcome)
+            + TUNING.time_tolerance * math.log2(_compute_budgeted_energy(outcome))
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
-            + self.lease_cost * action.is_in_orbit
             + TUNING.local_step_tolerance * self._has_local_steps(action)
-            + OVERSPENDING_EXPONENT * excess
+        )
+
+    def compute_aggregator_cost(self, action: Action, outcome: Outcome) -> float:
+        """Return the part of the cost that is no tie-break between actions of one aggregator."""
+        energy_ratio = _compute_budgeted_energy(outcome) / max(self._remaining_wh, 1e-12)
+        return (
+            math.log(outcome.expected_s)
+            + self._lease_cost * action.is_in_orbit
+            + OVERSPENDING_EXPONENT * math.log(max(energy_ratio, 1))
         )
 
     def decide(self, fixed_targets: Mapping[str, IntArray], may_plan_moves: bool) -> Decision:

@@ -9,7 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.actions import Action, Decision, TrainingOption
+from orbital_rebalancer.planning.actions import Action, Decision, Outcome, TrainingOption
 from orbital_rebalancer.planning.cohorts import Cohorts
 from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS, CostModel, count_final_bits
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
@@ -23,14 +23,13 @@ from orbital_rebalancer.planning.policies.registry import (
 )
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
 from orbital_rebalancer.planning.scheduling.links import label_components
-from orbital_rebalancer.planning.scheduling.waiting import can_downlink_update, get_max_wait
 from orbital_rebalancer.planning.search import Search
 from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
 from orbital_rebalancer.planning.supply import explain_supply
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.planning.verification import has_extrapolated_stock, verify_outcome
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_min_sample_count
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
@@ -98,6 +97,7 @@ class Strategy:
 
         layout = profile.layout
         self._is_pretrained = layout.is_pretrained
+        self._max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
         ground_options, orbit_options = (
             {
                 recipe.algorithm: build_option(recipe)
@@ -157,24 +157,12 @@ class Strategy:
         return max(state.decision.search_s + self.charge_search(state, False), snapshot.time_s)
 
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
-        """Search, and search again over a longer timeline if the result far outlasts the first."""
-        time_s = state.predict_remaining_time() if state.review_s else 0.0
-        search = self.build_search(snapshot, state, time_s)
-        decision = self._constrain_search(snapshot, state, search)
-        if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
-            search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
-            decision = self._constrain_search(snapshot, state, search)
-        outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
-        cost = self.get_option(decision.action).demand.cost
-        can_downlink = can_downlink_update(self._world, cost, self._scenario.training.horizon_s)
-        outlasts_pass |= not can_downlink
-        if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
-            in_orbit = self._constrain_search(snapshot, state, Search({True: search.models[True]}))
-            orbit_s = in_orbit.outcome.expected_s * math.exp(search.lease_cost)
-            ground_s = self._predict_scheduled_time(search.models[False], decision)
-            if orbit_s < (ground_s if can_downlink else math.inf):
-                return in_orbit
-        return decision
+        """Return the best way to finish the job from snapshot."""
+        return self._run_search(snapshot, state)[1]
+
+    def predict_outcome(self, snapshot: PlannerInput, state: PlannerState) -> Outcome:
+        """Return the verified rest of the job under the result of decide."""
+        return self._verify_decision(state, *self._run_search(snapshot, state))
 
     def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
         """Return a search whose timeline covers time_s and the job on ideal data, if affordable."""
@@ -183,7 +171,7 @@ class Strategy:
         choices = {"ground": [False], "orbit": [True], "auto": [False, True]}[aggregator]
         if True in choices:
             self._update_path(snapshot, state)
-        max_span_s = MAX_SATELLITE_SECONDS / max(self._world.satellite_count, 100)
+        max_span_s = self._max_span_s
         while True:
             span_s = min(max(TUNING.span_ratio * time_s, MIN_SPAN_S), max_span_s)
             if span_s > STEADY_SPAN_S and self._is_steady(snapshot, state, choices):
@@ -298,6 +286,34 @@ class Strategy:
         )
         return self._policy(context)
 
+    def _run_search(self, snapshot: PlannerInput, state: PlannerState) -> tuple[Search, Decision]:
+        """Search, and search again over a longer timeline if the result far outlasts the first.
+
+        If verification delays the result, the other aggregator's is verified too, and may win.
+        """
+        time_s = state.predict_remaining_time() if state.review_s else 0.0
+        search = self.build_search(snapshot, state, time_s)
+        decision = self._constrain_search(snapshot, state, search)
+        if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
+            search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
+            decision = self._constrain_search(snapshot, state, search)
+        if (key := not decision.action.is_in_orbit) not in search.models:
+            return search, decision
+        if (outcome := self._verify_decision(state, search, decision)) == decision.outcome:
+            return search, decision
+        other = self._constrain_search(snapshot, state, Search({key: search.models[key]}))
+        other_outcome = self._verify_decision(state, search, other)
+        cost = search.compute_aggregator_cost(decision.action, outcome)
+        is_better = search.compute_aggregator_cost(other.action, other_outcome) < cost
+        return search, other if is_better else decision
+
+    def _verify_decision(self, state: PlannerState, search: Search, decision: Decision) -> Outcome:
+        model = search.models[decision.action.is_in_orbit]
+        if has_extrapolated_stock(model, decision):  # The search's timeline may end much sooner.
+            span_s = min(TUNING.span_ratio * decision.outcome.time_s, self._max_span_s)
+            model = self.build_model(model.snapshot, state, True, span_s)
+        return verify_outcome(model, decision)
+
     def _constrain_search(
         self, snapshot: PlannerInput, state: PlannerState, search: Search
     ) -> Decision:
@@ -310,20 +326,6 @@ class Strategy:
         demand = self.compute_demand(snapshot, preview, 0.0, 0.0)
         changes = demand.request_counts.sum(2) - demand.offer_counts.sum(2)
         return search.decide({"policy": np.maximum(snapshot.held_counts + changes, 0)}, False)
-
-    def _predict_scheduled_time(self, model: CostModel, decision: Decision) -> float:
-        """Return the time to the target if every ground-led round lasted like the next real one.
-
-        Only the scheduler knows when the satellites can complete a round that outlasts a pass.
-        """
-        (_, predictor, demand), round_s = self.get_option(decision.action), decision.outcome.round_s
-        wait_s = model.cohorts.bounds_s[0] - model.snapshot.time_s
-        later = delay_snapshot(model.snapshot, self._world, wait_s)
-        arguments = predictor, self.budget, later, demand, round_s, TransferReservation()
-        draft = draft_round(self._scenario, self._world, *arguments)
-        round_s += get_max_wait(self._scenario.training, self._world, None)
-        round_s = draft.forest.deadline_s - later.time_s if draft else round_s
-        return wait_s + decision.outcome.round_count * round_s
 
     def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState) -> bool:
         """Return whether the ground would beat an overdue lease's pace within the budget."""

@@ -17,6 +17,8 @@ class TimeUse(NamedTuple):
     link_s: float = 0.0
     contact_wait_s: float = 0.0
     energy_wait_s: float = 0.0
+    store_and_forward_s: float = 0.0
+    """Leases, handovers and the final checkpoints, which lie outside all epochs."""
 
 
 def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) -> TimeUse:

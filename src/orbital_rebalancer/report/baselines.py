@@ -88,7 +88,6 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
         genesis.initial_counts,
         genesis.class_names,
         read_profile(directory),
-        is_baseline=True,
     )
     return TimeToTarget(
         policy, "predicted", forecast.mission_time_s, *forecast.interval_s, forecast.reaches_target

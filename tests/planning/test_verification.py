@@ -1,0 +1,82 @@
+"""The choice of the aggregator and the forecast, where the search's quick estimate is wrong."""
+
+import numpy as np
+import pytest
+from planning.scheduling_worlds import (
+    build_planner,
+    build_scenario,
+    build_table_world,
+    build_world,
+    connect_pairs,
+)
+from planning.test_search import AUTO, decide_first
+
+from orbital_rebalancer.planning.actions import Action, Decision
+from orbital_rebalancer.planning.cost_model import STOCK
+from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.verification import verify_outcome
+
+PERMANENT_PAIRS = AUTO | {
+    "constellation.planes": 3,
+    "constellation.satellites_per_plane": 24,
+    "constellation.altitude_km": 500,
+    "constellation.inclination_deg": 97.4,
+    "links.max_range_km": 2000,
+    "links.terminal_count": 1,
+    "links.min_rate_bps": 100e6,
+    "links.max_rate_bps": 100e6,
+    "ground.rate_bps": 160e6,
+    "ground.uplink_rate_bps": 250e3,
+    "ground.stations": [[78.2, 15.4], [64.8, -147.7], [-72.0, 2.5], [-53.0, -70.8]],
+    "data.tile_bytes": 100e6,
+    "training.algorithm": "shampoo",
+    "training.model_bytes": 45e6,
+    "training.tiles_per_s": 1,
+    "training.target_accuracy": 0.88,
+    "training.horizon_s": 200_000,
+}
+
+
+def build_pair_case(overrides=None):
+    """Each satellite keeps one partner, and the two hold too few tiles for the target."""
+    scenario, rng = build_scenario(PERMANENT_PAIRS | (overrides or {})), np.random.default_rng(0)
+    label_counts = rng.multinomial(1000, rng.dirichlet([0.1] * 10, 72))
+    return scenario, build_world(scenario), label_counts
+
+
+def test_no_lease_goes_to_a_leader_that_cannot_collect_the_tiles_for_the_target():
+    assert not decide_first(*build_pair_case()).action.is_in_orbit
+
+
+def test_forecast_of_such_a_lease_misses_the_target_and_ends_at_the_horizon():
+    planner = build_planner(*build_pair_case({"training.aggregator": "orbit"}))
+    forecast = forecast_run(planner, max_epoch_count=8)
+    assert not forecast.reaches_target
+    assert forecast.round_count < 10_000
+    assert forecast.energy_wh < 10_000
+
+
+def test_stock_that_still_grows_at_the_end_of_the_timeline_is_predicted_to_be_completed():
+    """sat0 meets a satellite with a further class every 2,000 s, and the last one at 17,000 s."""
+    contacts = connect_pairs([(10, 0)], 0, 2e5)
+    contacts += connect_pairs([(index, index + 1) for index in (1, 3, 5, 7)], 0, 2e5)
+    for index in range(1, 10):
+        contacts += connect_pairs([(0, index)], 2000 * index - 1000, 2000 * index)
+    overrides = AUTO | {"training.algorithm": "shampoo", "training.horizon_s": 2e5}
+    overrides |= {"training.tiles_per_s": 2, "training.target_accuracy": 0.85}
+    planner = build_planner(*build_table_world(10, contacts, overrides), 5000 * np.eye(10))
+    snapshot = planner.build_initial_snapshot()
+    state = planner.restore_state(snapshot)
+    state.path = LeaderPath((0.0,), (0,), 9000.0, stock_count=600.0, is_stock_extrapolated=True)
+    model = planner.strategy.build_model(snapshot, state, True, 9000.0)
+    action = Action(is_in_orbit=True, sample_total=32.0, target_name=STOCK)
+    outcome = verify_outcome(model, Decision(action, model.predict_outcome(action)))
+    assert outcome.time_s == pytest.approx(17_000, rel=0.3)
+
+
+def test_forecast_of_rounds_that_outlast_a_pass_hardly_depends_on_its_work_limit():
+    planner = build_planner(*build_pair_case({"training.aggregator": "ground"}))
+    short, long = (forecast_run(planner, max_epoch_count=count) for count in (2, 30))
+    assert long.reaches_target
+    assert short.mission_time_s == pytest.approx(long.mission_time_s, rel=0.25)
