@@ -63,7 +63,7 @@ leader is on host 0. For a leader elsewhere, I rejected three ways to enforce it
 | The leader sends each entry to host 0 | Bundles and fetched histories do not wait for an epoch, so the evidence can still be ahead. |
 | The checker ignores events beyond the mirror | It would weaken the test for a log that has lost entries. |
 
-So the log monitor follows within 0.5 s, and `check` reads etcd only if host 0 was killed under a remote leader.
+So the log monitor follows within 0.5 s, and `check` needs etcd only if host 0 was killed under a remote leader.
 
 A restored host 0 does not extend its mirror of an open log until it has met another host. Its history ends with a clean stop,
 and only another host's history shows the start that it has lost. With the later epochs and without that evidence, `check` would

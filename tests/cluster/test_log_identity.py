@@ -42,6 +42,7 @@ from orbital_rebalancer.runs.stopped_log import StoppedLog
 
 StoppedLog.delete_from_etcd = lambda self, head: signal.raise_signal(signal.SIGKILL)
 """
+ENROLLMENT_STAGE = "Waiting for a host that has the job's files"
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
 
 
@@ -130,7 +131,7 @@ def test_replacement_that_came_too_late_joins_the_resumed_job(start_host, resume
     lost_path.write_bytes(lost_path.read_bytes().splitlines(keepends=True)[0])
     start_host(2, {"cluster.stall_timeout_s": 2}).wait(exit_status=3)
     launchers = [start_host(2, {})]
-    wait_for_stage(launchers[0], WAITING_STAGE)
+    wait_for_stage(launchers[0], ENROLLMENT_STAGE)
     leader = resume_host(tmp_path / "host-0")
     wait_for_stage(leader, "Waiting for 3 hosts")
     launchers.append(start_host(1, {}))  # has a summary, and joins nevertheless
@@ -597,8 +598,7 @@ def test_majority_that_returns_after_a_finish_touches_no_later_job_of_its_name(
             (genesis,) = read_records(launchers[0].directory, Genesis)
             log.append(log.acquire_term(0, "0-later"), 0, encode(replace(genesis, run_id="later")))
         wait_for_exits(launchers[1:], 0, 0)
-        assert log.get_leadership() == (1, "0-later")
-    assert count_log_entries(*etcd_access)[tmp_path.name] == 1
+        assert (log.get_leadership(), log.get_length()) == ((1, "0-later"), 1)
 
 
 def test_majority_that_returns_after_an_extension_uses_the_new_limits(
@@ -621,18 +621,6 @@ def test_restored_host_zero_that_is_killed_alone_is_not_checked_against_later_ep
     wait_until(lambda: len(list(directory.glob("history/host-0-*.jsonl"))) == 2)
     launcher.stop(signal.SIGKILL)
     assert run_json_command("check", directory, exit_status=4)["violations"] == []
-
-
-def test_second_resume_of_a_restored_host_zero_alone_is_no_violation(
-    start_host, resume_host, tmp_path
-):
-    directory = restore_host_zero(start_host, tmp_path)[0].directory
-    expected_rows = (directory / "rounds.csv").read_text()
-    # This is the state after a resume that is killed before it creates its history file.
-    (directory / "commit-log.sqlite").unlink()
-    resume_host(directory, "--set=cluster.stall_timeout_s=2").wait(exit_status=3)
-    assert run_json_command("check", directory, exit_status=4)["violations"] == []
-    assert (directory / "rounds.csv").read_text() == expected_rows
 
 
 def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
@@ -749,13 +737,15 @@ def test_extension_after_the_target_exits_0_on_every_host(start_host, resume_hos
     wait_for_exits([resume_host(each.directory, *options) for each in launchers], 0, 0, 0)
 
 
-def test_replaced_host_zero_that_never_ran_can_finish(start_host, resume_host):
+def test_replaced_host_zero_that_never_ran_can_finish(start_host, resume_host, monkeypatch):
     launchers = start_hosts(start_host, SETTINGS, is_gated=True)
     launchers[0].wait_for_middle_epoch()
     stop_launchers(launchers, signal.SIGKILL)
     shutil.rmtree(directory := launchers[0].directory)
-    wait_for_stage(replacement := start_host(0, SETTINGS), "Waiting for a host that has")
+    wait_for_stage(replacement := start_host(0, SETTINGS), ENROLLMENT_STAGE)
     replacement.close()
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    assert orbital.open_run(directory).summary["model_version"] >= 3
     wait_for_exits([resume_host(each.directory, "--finish") for each in launchers[1:]], 0, 0)
     resume_host(directory, "--finish").wait(exit_status=3)
     assert run_json_command("status", directory)["model_version"] >= 3

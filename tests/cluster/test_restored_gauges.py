@@ -7,10 +7,13 @@ import pytest
 from cluster_support import GATE_EPOCH
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.log_guard import read_stored_payloads
 from orbital_rebalancer.runs.stale_gauges import discard_stale_gauges
-from orbital_rebalancer.runtime.gauge_file import read_stored_gauges, write_gauges
+from orbital_rebalancer.runtime.gauge_file import StoredGauge, read_stored_gauges, write_gauges
 
 SETTINGS = {
     "cluster.failure_timeout_s": 30,  # a stall of the test machine is not a fault
@@ -51,6 +54,19 @@ def test_gauge_is_discarded_if_the_log_or_the_history_is_newer(stop_twice):
     slots[5] = slots[5]._replace(start_id=old_slots[5].start_id)
     write_gauges(directory, slots)
     run_directory = RunDirectory(directory)
-    discard_stale_gauges(run_directory, 0, read_stored_payloads(run_directory), ())
+    discard_stale_gauges(run_directory, 0, read_stored_payloads(run_directory))
     del slots[4], slots[5]
     assert read_stored_gauges(directory) == slots != {}
+
+
+def test_gauge_is_discarded_if_it_lacks_a_charge_that_was_debited(tmp_path):
+    """sat1 has refused its load, and the job has stopped before sat2 could debit its own."""
+    write_gauges(tmp_path, dict.fromkeys(range(3), StoredGauge(Gauge(5.0, 60.0), 1)))
+    loads = [(satellite, 10.0, 11.0, 20.0) for satellite in range(3)]
+    charges = [
+        Charge(key="hop", time_s=10.0, loads=tuple(loads[:2])),
+        Charge(key="hop", time_s=10.0, loads=tuple(loads[:1])),
+        Charge(key="next hop", time_s=12.0, loads=tuple(loads[2:])),
+    ]
+    discard_stale_gauges(RunDirectory(tmp_path), 0, map(encode, charges))
+    assert read_stored_gauges(tmp_path).keys() == {1, 2}

@@ -7,7 +7,6 @@ import signal
 
 import pytest
 from cli_runner import run_command, run_json_command
-from cluster.test_debit_replication import ORBIT_JOB
 from cluster.test_host_consent import DRAINING_SETTINGS
 from cluster.test_log_identity import (
     ENVIRONMENT,
@@ -17,6 +16,7 @@ from cluster.test_log_identity import (
     wait_for_exits,
     wait_for_stage,
 )
+from cluster.test_lost_debits import ORBIT_JOB
 from cluster_support import (
     GATE_EPOCH,
     SCENARIO,

@@ -47,40 +47,51 @@ def check_directory(directory: RunDirectory, observed_path: Path | None = None) 
 
 @contextmanager
 def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
-    """Yield directory, with a temporary copy of the log in etcd if its mirror lags its history."""
+    """Yield directory, with a temporary copy of the log in etcd if other hosts may have gone on.
+
+    The history of a host 0 that has stopped cleanly covers only the entries of its mirror.
+    """
     is_on_etcd = bool(read_stored_scenario(directory.scenario).cluster.etcd_endpoints)
-    if directory.summary.exists() or not is_on_etcd or _is_mirror_complete(directory):
+    if directory.summary.exists() or not is_on_etcd:
         yield directory
         return
     options = read_identity(directory).options
     if options.host_index:
         raise InputError(f"{directory.root} is one host's part of a run. Use host 0's directory.")
     if len(options.hosts) > 1 and 0 not in list_history_files(directory).values():
-        raise InputError(
-            f"{directory.commit_log} is absent, and this host has no history. Resume the run first."
-        )
+        raise InputError(f"{directory.root}: this host has no history. Resume the run first.")
+    is_complete = _is_mirror_complete(directory)
+    if is_complete and _has_host_zero_stopped(directory):
+        yield directory
+        return
 
-    def raise_error(error: InputError) -> None:
-        raise error
+    def require_complete_mirror(error: InputError) -> None:
+        if not is_complete:
+            raise error
 
-    with open_current_log(directory, raise_error) as current_directory:
+    with open_current_log(directory, require_complete_mirror) as current_directory:
         path = current_directory.commit_log
         if not (path.exists() and path.stat().st_size):
             raise InputError(f"{directory.commit_log} is absent, and etcd has no log of this run.")
         yield current_directory
 
 
+def _has_host_zero_stopped(directory: RunDirectory) -> bool:
+    """Return whether the last start of host 0 that took part in a term recorded HostStopped."""
+    host_indices = list_history_files(directory)
+    paths = [path for path in find_last_terms(directory) if host_indices[path] == 0]
+    return bool(paths and find_last_event(paths[-1], HostStopped))
+
+
 def _is_mirror_complete(directory: RunDirectory) -> bool:
     """Under a leader on another host, the mirror can lag behind the history until HostStopped."""
     if not directory.commit_log.exists():
         return False
-    terms, host_indices = find_last_terms(directory), list_history_files(directory)
-    with open_log(directory, lambda index: None) as (_, mirrored_terms):
-        if max(terms.values(), default=0) > len(mirrored_terms):
+    with open_log(directory, lambda index: None) as (_, terms):
+        if max(find_last_terms(directory).values(), default=0) > len(terms):
             return False
-    if not mirrored_terms or mirrored_terms[-1][1].startswith("0-"):
+    if not terms or terms[-1][1].startswith("0-"):
         return True  # Coordinator 0 runs on host 0, and mirrors each entry before anything acts.
-    paths = [path for path in terms if host_indices[path] == 0]
     appended_counts = (event.entry_index + 1 for event in find_last_appends(directory).values())
     is_current = max(appended_counts, default=0) <= read_log_head(directory).length
-    return is_current and bool(paths and find_last_event(paths[-1], HostStopped))
+    return is_current and _has_host_zero_stopped(directory)

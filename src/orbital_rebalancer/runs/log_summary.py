@@ -4,10 +4,11 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.checker.run_files import has_started_log, read_contacts, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import replace_missing_count
+from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -31,12 +32,18 @@ _UNSTARTED_UNKNOWN_NAMES = """outcome predicted_mission_time_s predicted_interva
     test_recalls satellite_count tile_count min_reserve_margin_wh logged_reserve_margin_wh"""
 
 
+def _read_received_contacts(directory: RunDirectory) -> RecordArray:
+    """A replaced host 0 has no contacts until its launcher has run."""
+    has_contacts = directory.contacts.exists() or directory.contacts_v1.exists()
+    return read_contacts(directory) if has_contacts else np.empty(0, CONTACT)
+
+
 class LogSummary:
     """Accumulates the epochs of reader."""
 
     def __init__(self, reader: LogReader) -> None:
         self._reader, self._world = reader, read_world(reader.directory)
-        self.account = RunAccount(reader, self._world, read_contacts(reader.directory))
+        self.account = RunAccount(reader, self._world, _read_received_contacts(reader.directory))
         self.committed = CommittedState.from_genesis(reader.genesis)
         """The state at the target, or else at the last commit within the horizon."""
         self.best = self.final = self.committed

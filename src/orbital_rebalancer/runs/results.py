@@ -115,7 +115,8 @@ def restore_deleted_models(directory: RunDirectory) -> None:
 
 def _complete_contacts(job: Job, directory: RunDirectory, reader: LogReader) -> bool:
     """Generate the contact rows that this host has missed, and return whether there were any."""
-    if directory.contacts.stat().st_size > reader.last_contact * CONTACT.itemsize:
+    byte_count = directory.contacts.stat().st_size if directory.contacts.exists() else 0
+    if byte_count > reader.last_contact * CONTACT.itemsize:
         return False
     job.world.contacts.get_overlapping(0.0, reader.last_hop_end_s)
     with replace_file(directory.contacts) as path:

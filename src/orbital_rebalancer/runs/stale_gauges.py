@@ -4,30 +4,45 @@ After a lease, a plan's level is only an estimate, so it cannot correct such a g
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from orbital_rebalancer.checker.run_files import list_history_files
-from orbital_rebalancer.records.history import Debited, LoadDebited
+from orbital_rebalancer.records.facts import Charge
+from orbital_rebalancer.records.history import Debited
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import list_debiting_satellites, read_debits
 from orbital_rebalancer.runtime.gauge_file import StoredGauge, read_stored_gauges, write_gauges
 from orbital_rebalancer.runtime.history_writer import get_start_id
 
-_Debit = tuple[int, str | tuple[int, int], float]
-"""The satellite and key, as in Debits, and a mission time that its gauge has reached."""
+
+class _LoggedDebits(NamedTuple):
+    """Both have mission times that the gauge of a satellite must have reached."""
+
+    plan_times_s: dict[tuple[int, tuple[int, int]], float]
+    """By satellite and (epoch, attempt), for each plan of a leader in orbit that it reported on."""
+    charge_times_s: dict[int, float]
+    """By satellite, for its last hop of a parcel or step of a standby."""
 
 
-def _list_reported_debits(payloads: Iterable[bytes], satellites: list[int]) -> Iterator[_Debit]:
-    """Yield the debit of each plan of a leader in orbit that one of satellites has reported on."""
-    times_s = {}
+def _replay_debits(payloads: Iterable[bytes], satellites: list[int]) -> _LoggedDebits:
+    debits, times_s, charges, latest_s = _LoggedDebits({}, {}), {}, {}, 0.0
     for record in map(decode_log_record, payloads):
         if isinstance(record, Plan) and record.attempt == 0:
             schedule = record.schedule  # The previous plan's debit reaches start_s itself.
             times_s[record.epoch] = math.nextafter(schedule.start_s, schedule.deadline_s)
+            latest_s = max(latest_s, schedule.start_s)
         elif isinstance(record, Commit) and record.leader is not None:
             for satellite in filter(record.reported.__getitem__, satellites):
-                yield satellite, (record.epoch, 0), times_s[record.epoch]
+                debits.plan_times_s[satellite, (record.epoch, 0)] = times_s[record.epoch]
+        elif isinstance(record, Charge):
+            charges[record.key], latest_s = record, max(latest_s, record.time_s)
+    # A Charge precedes its debits, so the job may have stopped between the last ones and theirs.
+    for charge in sorted(charges.values(), key=lambda charge: charge.time_s):
+        if charge.time_s < latest_s:
+            debits.charge_times_s.update((load[0], charge.time_s) for load in charge.loads)
+    return debits
 
 
 def _find_overwritten_satellites(
@@ -46,32 +61,23 @@ def _find_overwritten_satellites(
 
 
 def discard_stale_gauges(
-    directory: RunDirectory,
-    host_index: int,
-    payloads: Iterable[bytes],
-    replicated_debits: Iterable[LoadDebited],
+    directory: RunDirectory, host_index: int, payloads: Iterable[bytes]
 ) -> None:
     """Delete each gauge that precedes a debit of its satellite.
 
     Its satellite then assumes that it has no spare energy, as on a replaced host.
     """
     slots = read_stored_gauges(directory.root)
-    gauges = {satellite: slot.gauge for satellite, slot in slots.items()}
-    debits = [*_list_reported_debits(payloads, list(gauges))]
-    debits += ((event.satellite, event.key, event.loads[-1][1]) for event in replicated_debits)
-    later_keys = {
-        (satellite, key)
-        for satellite, key, time_s in debits
-        if satellite in gauges and gauges[satellite].time_s < time_s
+    times_s = {satellite: slot.gauge.time_s for satellite, slot in slots.items()}
+    plan_times_s, charge_times_s = _replay_debits(payloads, list(slots))
+    later_keys = [key for key, time_s in plan_times_s.items() if times_s[key[0]] < time_s]
+    recorded = read_debits(directory, Debited) if later_keys else {}
+    stale = {
+        satellite
+        for satellite, key in later_keys  # A gauge can include another fork's plan of that epoch.
+        if (satellite, key) not in recorded
+        or min(recorded[satellite, key], default=(0.0,))[0] >= times_s[satellite]
     }
-    recorded = read_debits(directory, Debited, LoadDebited) if later_keys else {}
-    # A gauge can include a LoadDebited that ends after it, or another fork's plan of that epoch.
-    included_keys = {
-        (satellite, key)
-        for satellite, key in later_keys & recorded.keys()
-        if isinstance(key, str)
-        or min(recorded[satellite, key], default=(0.0,))[0] < gauges[satellite].time_s
-    }
-    stale = {satellite for satellite, _ in later_keys - included_keys}
+    stale |= {key for key, time_s in times_s.items() if time_s < charge_times_s.get(key, 0.0)}
     if stale := stale | _find_overwritten_satellites(directory, host_index, slots):
         write_gauges(directory.root, {key: slots[key] for key in slots.keys() - stale})

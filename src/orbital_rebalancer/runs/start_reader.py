@@ -70,8 +70,9 @@ class StartReader:
         directory, is_on_etcd = log.directory, bool(log.scenario.cluster.etcd_endpoints)
         mirror = run_files.read_log_head(directory, raise_entry_violation)
         seen = max(read_position(directory), SeenEntry(mirror.length, mirror.head_hash))
-        if not seen.length and any(directory.satellites.glob(f"*/{JOURNAL_NAME}")):
-            seen = SeenEntry(1)  # Only a plan makes a satellite create its journal.
+        journals = directory.satellites.glob(f"*/{JOURNAL_NAME}")  # Only a plan creates one.
+        if not seen.length and (directory.summary.exists() or any(journals)):
+            seen = SeenEntry(1)
         has_scenario = directory.scenario.exists()
         scenario = read_stored_scenario(directory.scenario) if has_scenario else log.scenario
         position = Position(

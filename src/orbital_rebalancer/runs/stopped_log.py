@@ -149,7 +149,7 @@ class StoppedLog:
         def compare_gauges(log: Any) -> None:
             payloads = (entry.payload for entry in log.read_entries())
             try:
-                discard_stale_gauges(self.directory, self.deployment.host_index, payloads, ())
+                discard_stale_gauges(self.directory, self.deployment.host_index, payloads)
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
@@ -273,6 +273,8 @@ class StoppedLog:
         finish, index = self._prepare_finish(status, reason)
         if self.use_log(has_job_finished):
             return
+        if self.host_count > 1 and self.use_log(lambda log: log.get_length() == index):
+            self.copy_from_etcd()  # A handed-over inventory is valid only at this length.
         if not (self.append_record(finish, index) or self.use_log(has_job_finished)):
             raise self._build_leader_error()
 

@@ -38,6 +38,7 @@ class _LogMonitor:
             last_term = log.read_entry(length - 1).term
             require_logged_limits(log, self._host.job.scenario.training)
             self._checked_term = last_term
+            self.record_position()
         grant_enrollments(log)
         # Until an attempt has begun here, the history has no gap for what a backup has missed.
         if self._host.topology.host_index == 0 and self._host.counters.leader_endpoint[0]:
