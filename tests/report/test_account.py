@@ -181,6 +181,7 @@ def test_no_round_has_more_contributors_than_eligible_satellites(read_table):
 
 def test_the_map_numbers_the_epochs_as_the_tables_do(directory, summary, open_report):
     epochs = orbital.open_run(directory).epochs[: summary["epoch_count"]]
+    assert epochs["epoch"].iloc[-1] == summary["last_epoch"]
     page = open_report(directory)
     page.locator("#map-time").press("End")
     assert f" epoch {epochs['epoch'].iloc[-1]} " in page.inner_text("#map-status")

@@ -45,6 +45,7 @@ ACCOUNT_KEYS = (
     "mission_time_s",
     *TimeParts._fields,
     *_EPOCH_TOTAL_NAMES,
+    "last_epoch",
     "abandoned_round_count",
     "surplus_round_count",
     "leader_change_count",
@@ -236,6 +237,9 @@ class RunAccount:
             "mission_time_s": self.mission_time_s,
             **sum_time_parts(self.periods)._asdict(),
             **self.totals,
+            "last_epoch": max(
+                (row.epoch for row in self.epochs if not row.is_after_result), default=0
+            ),
             "abandoned_round_count": is_abandoned.count(True),
             "surplus_round_count": is_abandoned.count(False),
             "leader_change_count": sum(

@@ -54,9 +54,11 @@ def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray
     schedule, end_s = epoch.plans[0].schedule, epoch.commit.time_s
     has_failed = has_failed_round(epoch)
     planned_end_s = schedule.start_s if has_failed else schedule.deadline_s
+    gap_s = schedule.start_s - start_s
+    outage_s = min(epoch.outage_s, gap_s)  # An outage within the epoch is in its commit's time.
     shared = {
-        "recovery_s": end_s - planned_end_s + epoch.outage_s,
-        "store_and_forward_s": _clip_rounding_error(schedule.start_s - start_s - epoch.outage_s),
+        "recovery_s": end_s - planned_end_s + outage_s,
+        "store_and_forward_s": _clip_rounding_error(gap_s - outage_s),
     }
     time_use = TimeUse() if has_failed else split_epoch_time(schedule, planned_end_s, contacts)
     if epoch.commit.get_round() is None:
