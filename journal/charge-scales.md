@@ -21,6 +21,7 @@ The times are those of `examples/orbit.toml` with `patch_cnn`, led from orbit.
 | Frozen weights | Charged as rounded values, although they are copied or omitted | Not charged |
 | Updates of 64 bits | Their encoding was free | Charged like any other value |
 | Shaped rounding of a second broadcast vector | Free | Charged |
+| The default of `training.flops` | It followed the scenario's `tiles_per_s`, even if a table replaced that for every satellite. A fleet at 0.1 tiles a second then took its step 20 times too fast. | It follows the fleet's median. |
 | Bits of broadcasts, updates and carries; the server's step | Parameter scale | Unchanged |
 
 These stay bounds, because a plan fixes its deadline before the leader knows the data:
@@ -29,6 +30,9 @@ These stay bounds, because a plan fixes its deadline before the leader knows the
 - Every round is charged the whitening's measurement and eigendecomposition, which only the first
   rounds execute. That is at most 2.3 ms of a round of 12.7 s. Removing it needs a second cost for each recipe in the planner.
 - A local algorithm's factors are charged by a linear bound, which is exact at one sample count in each refresh period.
+
+In a fleet of mixed processors, the step still takes equally long on every satellite. Scaling it with
+the leader's own speed needs a planner that chooses leaders and standbys by that speed.
 
 Adding two sums on a relay, and rounding a checkpoint, are not charged. They take one and eight
 operations a value, which is about 0.5 ms and 4 ms there.

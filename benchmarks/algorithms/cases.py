@@ -111,7 +111,7 @@ def run_case(values):
     held_counts = raise_to_floor(held_counts, case.floor)
     trainer = build_trainer(scenario, dataset.spec)
     recipe = build_recipe(case.algorithm, scenario.training, case.settings)
-    cost = compute_round_cost(recipe, trainer.model.layout, scenario)
+    cost = compute_round_cost(recipe, trainer.model.layout, scenario, scenario.training.tiles_per_s)
     trial = Trial(scenario, dataset, pool, trainer)
     rng, target = np.random.default_rng(case.seed), scenario.training.target_accuracy
     accuracies, time_s, round_s, round_count, recovery_count = [], 0.0, 0.0, None, 0

@@ -140,3 +140,19 @@ def test_model_that_was_not_sent_completely(transfer):
     assert get_codes(cluster.check_history()) == {"implausible-byte-count"}
     del cluster.events[index]
     assert get_codes(cluster.check_history()) == {"causality"}
+
+
+def test_charges_do_not_depend_on_where_the_speed_is_written(tmp_path):
+    settings = SETTINGS | {"training.aggregator": "orbit", "training.tiles_per_s": 0.5}
+    job = build_custom_job(settings)
+    names = job.world.node_names[: job.world.satellite_count]
+    path = tmp_path / "speeds.csv"
+    path.write_text("satellite,tiles_per_s\n" + "".join(f"{name},0.5\n" for name in names))
+    table_settings = {"training.tiles_per_s": 50, "constellation.overrides": str(path)}
+    charges = []
+    for cluster in map(InProcessCluster, (job, build_custom_job(settings | table_settings))):
+        cluster.run_until_epoch(2)
+        assert cluster.check_history().violations == []
+        plans = [record for record in cluster.read_records() if getattr(record, "round", None)]
+        charges.append((plans[0].schedule.step_s, plans[0].round.fixed_sample_cost))
+    assert charges[0] == charges[1]

@@ -37,7 +37,7 @@ def run_effects(effects, files):
 
 def build_store(layout):
     config = ModelConfig(
-        layout, lambda: np.ones(12, np.float32), lambda values, _: values.tobytes()
+        layout, lambda: np.ones(12, np.float32), lambda values, _: values.tobytes(), 1.0
     )
     return VersionStore(config, lambda parameters: np.ones(2))
 

@@ -150,7 +150,9 @@ def validate_sizes(scenario, world, schedule, up, collected):
     layout = build_trainer(scenario, spec).model.layout
     # An amendment does not name the recipe of its round.
     recipes = [schedule.recipe] if schedule.recipe else list_recipes(scenario, layout, world)
-    costs = [compute_round_cost(recipe, layout, scenario) for recipe in recipes]
+    costs = [
+        compute_round_cost(recipe, layout, scenario, world.median_tiles_per_s) for recipe in recipes
+    ]
     term_counts = Counter(
         int(hop["source"])
         for satellite in collected or schedule.training["satellite"].tolist()

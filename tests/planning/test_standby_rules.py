@@ -31,8 +31,8 @@ def reserve_ring_roles(rate_bps=1e9, server_s=0.0, leader_wh=100.0):
     planner = build_planner(scenario, world, np.full((12, 2), 100))
     levels_wh = np.array([leader_wh] + 11 * [100.0])
     snapshot = replace(planner.build_initial_snapshot(), leader=0, levels_wh=levels_wh)
-    cost = RoundCost(8e8, 8e8, 0, 1, 0, server_s)
-    return reserve_roles(scenario, world, planner.budget, snapshot, cost, 10.0)
+    cost = RoundCost(8e8, 8e8, 0, 1, 0, server_s, server_s)
+    return reserve_roles(world, planner.budget, snapshot, cost, 10.0)
 
 
 def test_standbys_are_the_two_nearest_satellites():

@@ -48,7 +48,7 @@ def test_charged_bits_are_the_real_ones(recipe, broadcast_bits, update_bits):
     fleet = Fleet()
     recipe = replace(recipe, broadcast_bits=broadcast_bits, update_bits=update_bits)
     scenario = load_scenario(None, {"training.model_bytes": 10 * 4 * fleet.layout.size})
-    cost = compute_round_cost(recipe, fleet.layout, scenario)
+    cost = compute_round_cost(recipe, fleet.layout, scenario, scenario.training.tiles_per_s)
     for _ in range(2):
         fleet.run_round(recipe)
         assert cost.broadcast_bits == 10 * 8 * fleet.broadcast.nbytes

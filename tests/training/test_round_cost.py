@@ -29,8 +29,8 @@ def build_scenario(**training):
 
 
 def test_codecs_take_as_long_on_a_satellite_as_on_an_equal_server():
-    layout, scenario = build_layout(), build_scenario(flops=5e10, tiles_per_s=0.1)
-    cost = compute_round_cost(QUANTIZED, layout, scenario)
+    layout, scenario = build_layout(), build_scenario(flops=5e10)
+    cost = compute_round_cost(QUANTIZED, layout, scenario, 0.1)
     codec_share = 1 - 16 * layout.size / count_server_flops(QUANTIZED, layout)
     assert cost.fixed_sample_cost / 0.1 == pytest.approx(codec_share * cost.server_s)
 
@@ -39,7 +39,7 @@ def test_codecs_take_as_long_on_a_satellite_as_on_an_equal_server():
 def test_work_on_parameters_does_not_depend_on_the_real_tile_size(algorithm):
     recipe = msgspec.structs.replace(QUANTIZED, algorithm=algorithm)
     small, large = (
-        compute_round_cost(recipe, build_layout(flops), build_scenario()) for flops in (1e5, 1e8)
+        compute_round_cost(recipe, build_layout(flops), build_scenario(), 1) for flops in (1e5, 1e8)
     )
     assert small == large
 
@@ -49,8 +49,8 @@ def test_frozen_weights_are_not_charged_as_rounded_values():
 
 
 def test_fixed_point_updates_are_charged_for_their_encoding():
-    scenario = build_scenario(flops=1e9, tiles_per_s=1, model_bytes=4 * 11_000)
-    cost = compute_round_cost(Recipe(), build_layout(), scenario)
+    scenario = build_scenario(flops=1e9, model_bytes=4 * 11_000)
+    cost = compute_round_cost(Recipe(), build_layout(), scenario, 1)
     assert cost.fixed_sample_cost == pytest.approx(CODEC_FLOPS * 11_002 / 1e9)
 
 

@@ -4,13 +4,14 @@ from collections import defaultdict
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.charges import compute_nominal_ratio
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.links import find_overlaps
+from orbital_rebalancer.checker.training_charges import FIRST_FORMAT_WITH_WORK
 from orbital_rebalancer.records.searches import SearchKind
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -50,12 +51,16 @@ def check_processors(
     log: LogReplay,
     trainings: RecordArray,
     steps: RecordArray,
+    tiles_per_s: FloatArray,
     findings: Findings,
 ) -> None:
     """trainings and steps are INTERVAL rows."""
-    flops = scenario.get_satellite_flops()
+    median_tiles_per_s = float(np.median(tiles_per_s))
     for satellite, epoch, start_s, end_s in steps.tolist():
-        spec = log.epochs[epoch - 1].spec
+        spec, plan = log.epochs[epoch - 1].spec, log.epochs[epoch - 1].plans[0]
+        is_older = plan.format_version < FIRST_FORMAT_WITH_WORK  # Its default ignored the table.
+        speed = scenario.training.tiles_per_s if is_older else median_tiles_per_s
+        flops = scenario.get_satellite_flops(speed)
         required_s = spec.server_flops * compute_nominal_ratio(scenario, log) / flops if spec else 0
         if not end_s - start_s >= required_s - TIME_TOLERANCE_S:
             findings.add_violation(

@@ -107,10 +107,10 @@ class Replay:
                 )
             self._leases.check_entries()
             StepCheck(log, history, findings).check_rounds(set(self._intervals["epoch"].tolist()))
-            check_processors(self._scenario, log, self._intervals, self._steps, findings)
+            rates = self._world.tiles_per_s
+            check_processors(self._scenario, log, self._intervals, self._steps, rates, findings)
             check_repeats(log, history, findings)
             check_parcel_repeats(history, len(terms), findings)
-            rates = self._world.tiles_per_s
             min_participation = self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, min_participation, findings)
             check_links(log, history, self._traffic, self._bundles.parcels, contacts, findings)

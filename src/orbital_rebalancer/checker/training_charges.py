@@ -21,13 +21,14 @@ def check_training_charges(
     scenario: Scenario, log: LogReplay, tiles_per_s: FloatArray, findings: Findings
 ) -> None:
     """Check each round's costs against its operations, and its TRAINING rows against its costs."""
-    flop_s = compute_nominal_ratio(scenario, log) / scenario.get_satellite_flops()
+    median_tiles_per_s = float(np.median(tiles_per_s))
+    flop_s = compute_nominal_ratio(scenario, log) / scenario.get_satellite_flops(median_tiles_per_s)
     for epoch in log.epochs:
         plan, spec = epoch.plans[0], epoch.spec
         if spec is None or plan.format_version < FIRST_FORMAT_WITH_WORK:
             continue
         for error in (
-            _describe_wrong_costs(spec, flop_s * scenario.training.tiles_per_s),
+            _describe_wrong_costs(spec, flop_s * median_tiles_per_s),
             _describe_long_training(spec, plan.schedule, tiles_per_s),
         ):
             if error:

@@ -67,6 +67,10 @@ class World:
     notices: tuple[str, ...]
     """What was skipped or assumed, for the user."""
 
+    @property
+    def median_tiles_per_s(self) -> float:
+        return float(np.median(self.tiles_per_s))
+
     def get_subpoints(self, times_s: ArrayLike) -> tuple[FloatArray, FloatArray] | None:
         """Return latitudes and longitudes in degrees as [satellite, time]; None without orbits."""
         if self.orbits is None:

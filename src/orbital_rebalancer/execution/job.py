@@ -165,6 +165,7 @@ class Job:
                 self.trainer.model.layout,
                 partial(self.trainer.initialize, self.scenario.seed),
                 self.export_model,
+                self.world.median_tiles_per_s,
             ),
             slot=slot,
             energy=self.world.energy,

@@ -19,7 +19,6 @@ from orbital_rebalancer.planning.leader_path import compute_downlink_times
 from orbital_rebalancer.planning.moves import estimate_delivery
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
-from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
 from orbital_rebalancer.planning.snapshots import estimate_arrival
 from orbital_rebalancer.planning.stock import StockGrowth, predict_stock_growth
 from orbital_rebalancer.planning.subnets import find_subnets
@@ -108,7 +107,7 @@ class CostModel:
         """Roll the placement, the batteries and the progress forward, period by period."""
         option, start_s = self.options[action.option_index], self.snapshot.time_s
         (cost, _, server_s), path = option.demand[:3], self.cohorts.path
-        server_s = compute_step_duration(self.scenario, cost) if path else server_s
+        server_s = cost.step_s if path else server_s
         link_s = estimate_link_time(cost, self.cohorts.mean_size, self._rates_bps[:2])
         training_s = float(compute_work(cost, action.sample_total)) / self._tiles_per_s
         round_s, turnover = link_s + server_s + training_s, self.cohorts.turnover

@@ -23,7 +23,6 @@ from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
-    compute_step_duration,
 )
 from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.timeline import Timeline, build_timeline
@@ -238,7 +237,7 @@ class LeaderPlanner:
     def _estimate_round(self, cost: RoundCost, cohort_size: int, sample_total: float) -> float:
         training_s = float(compute_work(cost, sample_total) / np.median(self._world.tiles_per_s))
         link_s = estimate_link_time(cost, cohort_size, [self._mesh_bps]) * (cohort_size > 1)
-        return training_s + link_s + compute_step_duration(self._scenario, cost)
+        return training_s + link_s + cost.step_s
 
     def _tabulate_rounds(
         self, snapshot: PlannerInput, predictor: Predictor, demand: RoundDemand
@@ -271,7 +270,7 @@ class LeaderPlanner:
         end_s = min(snapshot.time_s + span_s, world.energy.end_s)
         spare_wh_per_s = self._budget.compute_spare_energy(snapshot, end_s).clip(0) / span_s
         speeds = np.minimum(world.tiles_per_s, spare_wh_per_s / (self._budget.sample_wh + 1e-18))
-        role_wh = compute_role_energy(scenario, world, self._budget, demand.cost)
+        role_wh = compute_role_energy(world, self._budget, demand.cost)
         # Small batches need more rounds. The factor covers checkpoints and the root's children.
         cohort_speed = speeds.sum() / np.median(world.tiles_per_s)
         round_count = 2 * np.interp(cohort_speed, sizes, round_counts)

@@ -90,7 +90,7 @@ class Strategy:
 
         def build_option(recipe: Recipe) -> TrainingOption:
             recipe = msgspec.structs.replace(recipe, omits_frozen=omits_frozen)
-            cost = compute_round_cost(recipe, profile.layout, scenario)
+            cost = compute_round_cost(recipe, profile.layout, scenario, world.median_tiles_per_s)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
             demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)

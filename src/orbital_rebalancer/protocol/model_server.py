@@ -57,6 +57,7 @@ class ModelConfig:
     """Returns the parameters of version 0."""
     export: Callable[[Float32Array, str | None], bytes]
     """Returns the model file of parameters, given its logged name if it is committed."""
+    median_tiles_per_s: float
     piece_byte_count: int = 2**18
     """The real size of the messages that a larger tensor is cut into, up to MAX_PIECE_COUNT."""
 
@@ -95,7 +96,9 @@ class ModelServer:
             return None
         layout, broadcast = self._layout, self.build_broadcast(schedule)
         codec = get_components(layout, schedule.get_recipe()).update_codec
-        cost = compute_round_cost(schedule.get_recipe(), layout, scenario)
+        cost = compute_round_cost(
+            schedule.get_recipe(), layout, scenario, self._config.median_tiles_per_s
+        )
         return RoundSpec(
             broadcast_hash=xxh3_64_intdigest(broadcast.data),
             broadcast_byte_count=len(broadcast),
@@ -112,7 +115,7 @@ class ModelServer:
         if len(schedule.training) == 0:
             return RoundHeader()
         recipe, ratio = schedule.get_recipe(), compute_nominal_ratio(self._layout, scenario)
-        cost = compute_round_cost(recipe, self._layout, scenario)
+        cost = compute_round_cost(recipe, self._layout, scenario, self._config.median_tiles_per_s)
         broadcast_piece_count, sum_piece_count = (
             min(math.ceil(bits / 8 / ratio / self._config.piece_byte_count), MAX_PIECE_COUNT)
             for bits in (cost.broadcast_bits, cost.update_bits)

@@ -187,7 +187,7 @@ def _count_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
 def _count_tensor_bytes(inputs: Inputs, recipe: Recipe) -> int:
     """Return the real size of a broadcast and an update."""
     scenario, layout = inputs.scenario, inputs.trainer.model.layout
-    cost = compute_round_cost(recipe, layout, scenario)
+    cost = compute_round_cost(recipe, layout, scenario, inputs.world.median_tiles_per_s)
     return round(
         (cost.broadcast_bits + cost.update_bits) / 8 / compute_nominal_ratio(layout, scenario)
     )

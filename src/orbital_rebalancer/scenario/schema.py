@@ -262,8 +262,8 @@ class TrainingSettings(Section, frozen=True):
         Positive | None,
         describe_key(
             "A satellite's operations per second on parameters, as in the codecs and the server's "
-            "step. If unset: `tiles_per_s` x 5e11 x `model_bytes` / 1e8 x `data.tile_bytes` / "
-            "27e6, but at most 1e12."
+            "step. If unset: the fleet's median `tiles_per_s` x 5e11 x `model_bytes` / 1e8 x "
+            "`data.tile_bytes` / 27e6, but at most 1e12."
         ),
     ] = None
     samples_per_round: Annotated[
@@ -473,7 +473,6 @@ class Scenario(Section, frozen=True):
         """Return the nominal operations of training on one tile."""
         return 5e11 * (self.training.model_bytes / 1e8) * (self.data.tile_bytes / 27e6)
 
-    def get_satellite_flops(self) -> float:
-        """Return training.flops, or its default."""
-        training = self.training
-        return training.flops or min(training.tiles_per_s * self.get_sample_flops(), 1e12)
+    def get_satellite_flops(self, tiles_per_s: float) -> float:
+        """Return training.flops, or its default for a fleet whose median speed is tiles_per_s."""
+        return self.training.flops or min(tiles_per_s * self.get_sample_flops(), 1e12)

@@ -34,6 +34,9 @@ class RoundCost(NamedTuple):
     fixed_sample_cost: float
     """A trainer's time per round, in samples of plain SGD."""
     server_s: float
+    """The server's step on the ground."""
+    step_s: float = 0.0
+    """The same step on a satellite."""
 
     def count_sum_bits(self, term_counts: FloatArray | int) -> FloatArray:
         """Return the size of sums of term_counts updates, which is 0 for none."""
@@ -80,12 +83,16 @@ def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
     return float(flops)
 
 
-def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> RoundCost:
-    """Training n samples takes (fixed_sample_cost + sample_cost * n) / tiles_per_s."""
+def compute_round_cost(
+    recipe: Recipe, layout: ParameterLayout, scenario: Scenario, median_tiles_per_s: float
+) -> RoundCost:
+    """n samples take a satellite (fixed_sample_cost + sample_cost * n) / its tiles_per_s."""
     _, _, update_codec, broadcast_codec, _ = get_components(layout, recipe)
     ratio, work = compute_nominal_ratio(layout, scenario), count_trainer_work(recipe, layout)
     plane_bits = 8 * count_packed_bytes(update_codec.value_count, 1)
-    samples_per_flop = ratio * scenario.training.tiles_per_s / scenario.get_satellite_flops()
+    satellite_flops = scenario.get_satellite_flops(median_tiles_per_s)
+    samples_per_flop = ratio * median_tiles_per_s / satellite_flops
+    server_s = ratio * count_server_flops(recipe, layout) / scenario.ground.flops
     sample_flops, round_flops = work.parameter_flops
     round_flops += _count_codec_flops(recipe, layout)
     return RoundCost(
@@ -95,5 +102,6 @@ def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenar
         carry_bits=ratio * plane_bits,
         sample_cost=1 + work.tile_flops[0] / work.pass_flops + samples_per_flop * sample_flops,
         fixed_sample_cost=work.tile_flops[1] / work.pass_flops + samples_per_flop * round_flops,
-        server_s=ratio * count_server_flops(recipe, layout) / scenario.ground.flops,
+        server_s=server_s,
+        step_s=server_s * scenario.ground.flops / satellite_flops,
     )

@@ -28,7 +28,7 @@ from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
-from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration, reserve_roles
+from orbital_rebalancer.planning.scheduling.standbys import reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
@@ -133,10 +133,10 @@ def draft_round(
     step_s = 0.0
     standbys: tuple[int, ...] = ()
     if snapshot.leader is not None:
-        step_s = compute_step_duration(scenario, cost)
+        step_s = cost.step_s
         demand = demand._replace(ground_s=step_s)
         snapshot, standbys = reserve_roles(
-            scenario, world, budget, snapshot, cost, previous_s, demand.is_direct
+            world, budget, snapshot, cost, previous_s, demand.is_direct
         )
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, best_share = None, math.inf, 0.0

@@ -11,7 +11,6 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.schedule import PlannerInput
-from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
 
 STANDBY_COUNT = 2
@@ -34,21 +33,13 @@ HYSTERESIS_HOP_COUNT = 3
 """A standby keeps its role unless another satellite is over this many hops nearer."""
 
 
-def compute_step_duration(scenario: Scenario, cost: RoundCost) -> float:
-    """Return the seconds that the server's step takes on a satellite."""
-    return cost.server_s * scenario.ground.flops / scenario.get_satellite_flops()
-
-
-def compute_role_energy(
-    scenario: Scenario, world: World, budget: EnergyBudget, cost: RoundCost
-) -> FloatArray:
+def compute_role_energy(world: World, budget: EnergyBudget, cost: RoundCost) -> FloatArray:
     """Return the watt-hours that a round would cost each satellite as the leader or a standby."""
-    step_wh = compute_step_duration(scenario, cost) * world.energy.compute_w / HOUR_S
+    step_wh = cost.step_s * world.energy.compute_w / HOUR_S
     return np.asarray(step_wh + budget.mesh_leaf_wh)
 
 
 def reserve_roles(
-    scenario: Scenario,
     world: World,
     budget: EnergyBudget,
     snapshot: PlannerInput,
@@ -59,12 +50,10 @@ def reserve_roles(
     """Return snapshot without the energy and the trainers that leading takes, and the standbys."""
     leader, deadline_s = snapshot.leader, snapshot.time_s + round_s
     spare_wh = budget.compute_spare_energy(snapshot, min(deadline_s, world.energy.end_s))
-    can_afford = spare_wh >= STANDBY_ROUND_COUNT * compute_role_energy(
-        scenario, world, budget, cost
-    )
+    can_afford = spare_wh >= STANDBY_ROUND_COUNT * compute_role_energy(world, budget, cost)
     standbys = () if is_direct else choose_standbys(world, snapshot, deadline_s, can_afford)
     levels_wh = snapshot.levels_wh - np.minimum(PARCEL_HOP_COUNT * budget.leaf_wh, MAX_PARCEL_WH)
-    step_s, held_counts = compute_step_duration(scenario, cost), snapshot.held_counts.copy()
+    step_s, held_counts = cost.step_s, snapshot.held_counts.copy()
     levels_wh[leader] -= step_s * world.energy.compute_w[leader] / HOUR_S
     held_counts[list(standbys)] = 0
     # A large cohort can spare its leader's samples, but not the energy for its next steps.
