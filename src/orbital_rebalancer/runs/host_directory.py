@@ -83,11 +83,10 @@ def remove_summary(directory: RunDirectory) -> None:
 
 def discard_unstarted_state(directory: RunDirectory) -> None:
     """Remove what the launcher wrote for a run of which the directory has seen no entry."""
-    for path in directory.satellites, directory.history, directory.models, directory.injector:
+    for path in directory.satellites, directory.history, directory.tensors, directory.injector:
         shutil.rmtree(path, ignore_errors=True)
     for path in (
         directory.root / GAUGE_FILE_NAME,
-        directory.summary,
         directory.progress,
         directory.position,
         directory.contacts,
@@ -99,6 +98,7 @@ def discard_unstarted_state(directory: RunDirectory) -> None:
 def remove_unstarted_run(directory: RunDirectory) -> None:
     """Leave a refused launcher's directory so that any other launch can use it."""
     discard_unstarted_state(directory)
-    shutil.rmtree(directory.inputs, ignore_errors=True)
+    for path in directory.inputs, directory.models:
+        shutil.rmtree(path, ignore_errors=True)
     for path in directory.world, directory.profile, directory.forecast, directory.scenario:
         path.unlink(missing_ok=True)

@@ -115,7 +115,8 @@ def _open_start(
         try:
             yield stack.enter_context(contextlib.closing(start))
         except (InputError, InfeasibleError) as error:
+            # A host that has timed out keeps its directory, unless no host has enrolled it.
             is_enrolled = not has_run(directory) or not read_identity(directory).enrollment_id
             if isinstance(error, InputError) or not is_enrolled:
-                start.undo_refused_start(was_empty=not has_started)
+                start.undo_refused_start(was_empty=not has_started and log.host_count > 1)
             raise

@@ -13,8 +13,9 @@ from orbital_rebalancer.protocol.start_decision import decide_start
 from orbital_rebalancer.protocol.start_state import Command, Exit, LogState, Position
 from orbital_rebalancer.records.log import Genesis, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.log_head import LogHead, hash_payload
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME
-from orbital_rebalancer.records.tensor_files import is_intact
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.runs.fingerprint import hash_value
 from orbital_rebalancer.runs.identity import RunIdentity
 from orbital_rebalancer.runs.location import find_location
@@ -70,8 +71,7 @@ class StartReader:
         directory, is_on_etcd = log.directory, bool(log.scenario.cluster.etcd_endpoints)
         mirror = run_files.read_log_head(directory, raise_entry_violation)
         seen = max(read_position(directory), SeenEntry(mirror.length, mirror.head_hash))
-        journals = directory.satellites.glob(f"*/{JOURNAL_NAME}")  # Only a plan creates one.
-        if not seen.length and (directory.summary.exists() or any(journals)):
+        if not seen.length and _has_job_files(directory):
             seen = SeenEntry(1)
         has_scenario = directory.scenario.exists()
         scenario = read_stored_scenario(directory.scenario) if has_scenario else log.scenario
@@ -174,6 +174,16 @@ def _translate_malformed_entries() -> Iterator[None]:
         yield
     except msgspec.DecodeError as error:
         raise build_violation(f"an entry is malformed: {error}") from error
+
+
+def _has_job_files(directory: RunDirectory) -> bool:
+    """Return whether directory has a file that is written only once the log has entries."""
+    tensor_names = TensorStore(directory.tensors).list_files()
+    return (
+        directory.summary.exists()
+        or any(directory.satellites.glob(f"*/{JOURNAL_NAME}"))
+        or any(match and int(match[1]) for match in map(FILE_NAME_PATTERN.match, tensor_names))
+    )
 
 
 def _build_stored_state(head: LogHead, first_payload: bytes, first_leader_id: str) -> LogState:

@@ -21,6 +21,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Fact, FactRecord, Inventories
 from orbital_rebalancer.records.history import (
     Appended,
+    DiskDamaged,
     Elected,
 )
 from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
@@ -321,9 +322,11 @@ class StoppedLog:
         return self.write_log(lead_term)
 
     def record_start(self) -> None:
-        """Write the history file of a start that neither leads nor runs a satellite."""
-        with self._open_history():
-            pass
+        """Write the history file of a start without satellites. It names the absent stores."""
+        with self._open_history() as history:
+            for satellite in self.satellites:
+                if not self.directory.get_satellite_directory(satellite).exists():
+                    history.write(DiskDamaged(satellite, "replaced"))
 
     def _open_history(self) -> contextlib.AbstractContextManager[HistoryWriter]:
         self.directory.history.mkdir(exist_ok=True)
