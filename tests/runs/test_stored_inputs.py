@@ -201,6 +201,16 @@ def test_damaged_file_is_named_and_restored_only_from_unchanged_originals(projec
     assert "has been restored" in stderr
 
 
+def test_damaged_copy_is_restored_although_other_originals_are_gone(project, expected):
+    [source] = read_manifest(RunDirectory(project / "run")).code.sources
+    damage_file(project / "run/inputs" / source.file_name)
+    get_stored_path(project, "initial model").unlink()
+    shutil.rmtree(project / "images")
+    outcome, stderr = extend_run(project / "run", HORIZON_S)
+    assert outcome == expected
+    assert f"{source.file_name} ({source.path})" in stderr
+
+
 def test_edited_setting_in_the_run_directory_is_refused(project):
     text = (path := project / "run/scenario.toml").read_text()
     path.unlink()

@@ -1,7 +1,7 @@
 """Tells the user which original inputs differ from the stored ones. It parses none of them."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote, unquote_to_bytes
@@ -12,7 +12,7 @@ from xxhash import xxh3_128_hexdigest
 from orbital_rebalancer.base.errors import InputError, translate_file_errors
 from orbital_rebalancer.datasets.sources import list_directory
 from orbital_rebalancer.jobs.manifest import DeclaredEntry, Manifest, OriginalEntry
-from orbital_rebalancer.jobs.store import has_content, hash_content
+from orbital_rebalancer.jobs.store import FileStore, has_content, hash_content
 from orbital_rebalancer.jobs.user_code import find_module
 from orbital_rebalancer.scenario.imports import list_search_directories
 from orbital_rebalancer.scenario.paths import decode_path, encode_path
@@ -99,6 +99,20 @@ class Relocation:
         """Return the existing paths at which the original of path may be now."""
         paths = shift_path(path, *self._run_bases), self.relocate_code(path), path
         return list(filter(os.path.exists, dict.fromkeys(paths)))
+
+
+def copy_unchanged_originals(
+    manifest: Manifest, relocation: Relocation, store: FileStore, names: Container[str]
+) -> None:
+    """Restore those of names that are copies of a module, a declared file or an initial model."""
+    entries = [(decode_path(source.path), source.file_name) for source in manifest.code.sources]
+    entries += [item for entry in manifest.code.declared for item in list_declared_files(entry)]
+    entries += [(decode_path(item.path), item.content_hash) for item in manifest.originals.values()]
+    for path, name in entries:
+        for candidate in relocation.list_candidates(path) if name in names else ():
+            with suppress(OSError):
+                store.add_file(candidate, name)
+    store.sync_names()
 
 
 def has_original_content(entry: OriginalEntry, key: str, path: str) -> bool:

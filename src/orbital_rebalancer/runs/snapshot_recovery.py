@@ -24,6 +24,8 @@ from orbital_rebalancer.jobs.manifest import (
     require_intact_files,
 )
 from orbital_rebalancer.jobs.originals import (
+    Relocation,
+    copy_unchanged_originals,
     shift_path,
 )
 from orbital_rebalancer.jobs.store import FileStore
@@ -96,6 +98,12 @@ def _rebuild_files(scenario: Scenario, directory: RunDirectory, identity: RunIde
     with contextlib.suppress(DamagedSnapshotError):
         if (stored := read_manifest(directory)).job_id == identity.job_id:
             manifest = stored
+    if manifest is not None:
+        relocation = Relocation(manifest, directory.root, scenario)
+        damaged_names = list_damaged_files(directory, manifest)
+        copy_unchanged_originals(manifest, relocation, FileStore(directory.inputs), damaged_names)
+        if not list_damaged_files(directory, manifest):
+            return
     root = os.path.abspath(directory.root)
     previous_root = decode_path(manifest.run_directory if manifest else identity.directory or root)
 
