@@ -15,7 +15,7 @@ from orbital_rebalancer.api_results import (
     SweepResult,
 )
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
-from orbital_rebalancer.compat.conversion.resume import read_resumed_scenario
+from orbital_rebalancer.compat.conversion.relocation import read_run_scenario
 from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
@@ -138,7 +138,7 @@ def resume(
     overrides may change when the run stops, and where its inputs are. If finish, the run ends at
     its last commit.
     """
-    scenario = read_resumed_scenario(require_run_directory(Path(run_directory)))
+    scenario = read_run_scenario(require_run_directory(Path(run_directory)))
     values = parse_overrides(overrides)
     directories = values.get("import_directories", scenario.import_directories)
     scenario = msgspec.structs.replace(scenario, import_directories=directories)
@@ -260,7 +260,7 @@ def _execute_run(
         } | {
             "model_version": summary["model_version"],
             "leader": None,
-            "epoch": summary["epoch_count"],
+            "epoch": summary.get("last_epoch", summary["epoch_count"]),  # absent before format 8
             "accuracy": summary["validation_accuracy"],
             "silent_count": len(summary["silent_satellites"]),
             "missing_tile_count": sum(summary["missing_tile_counts"].values()),

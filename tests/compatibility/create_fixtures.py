@@ -8,7 +8,8 @@ With -ion, version-N-ion.tar.xz has one run on an ION plan instead. With -misrea
 images and a contact table that later releases read differently or refuse. With -rotated, it has one
 on images with an orientation tag. With -features, it has runs with a user's modules, a budget and
 disk faults. With -ends, it has runs that end at their horizon, near a disk fault or with a model
-whose flat vector has since grown. create_host_fixtures.py records the runs that use etcd.
+whose flat vector has since grown. With -names, it has runs on a ZIP file and on a move table that
+later releases read differently or refuse. create_host_fixtures.py records the runs that use etcd.
 """
 
 import io
@@ -25,6 +26,7 @@ import zipfile
 from pathlib import Path
 
 import numpy as np
+import openpyxl
 import tifffile
 
 SCENARIO = """\
@@ -260,6 +262,21 @@ def create_misread_project(project, format_version, source_directory):
     run_to_horizon(project, source_directory)
 
 
+def create_name_project(project, format_version, source_directory):
+    """A run that ends at its horizon. Its ZIP file does not declare the encoding of its names."""
+    scenario = MISREAD_SCENARIO.replace('"none"', '"table:moves.xlsx"')
+    (project / "scenario.toml").write_text(scenario)
+    (project / "contacts.csv").write_text(MISREAD_CONTACTS + "a,b,0,9000,1e9\n")
+    write_misread_images(path := project / "images.zip")
+    path.write_bytes(path.read_bytes().replace(b"Forest", "Forêt".encode()))
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["source", "target", "class", "tile_count", "Notes"])
+    workbook.active.append(["a", "b", "River", 1, "first pass"])
+    workbook.active.append(["#b", "a", "River", 5])
+    workbook.save(project / "moves.xlsx")
+    run_to_horizon(project, source_directory)
+
+
 def create_rotated_project(project, format_version, source_directory):
     """A run that ends at its horizon. Releases before 0.3.0 have no training.aggregator."""
     scenario = MISREAD_SCENARIO.replace('aggregator = "ground", ', "").replace("NA", "gs0")
@@ -297,6 +314,7 @@ if __name__ == "__main__":
             "-features": create_feature_project,
             "-ion": create_ion_project,
             "-misread": create_misread_project,
+            "-names": create_name_project,
             "-rotated": create_rotated_project,
         }
         create = variants.get(suffix, create_project)

@@ -11,12 +11,14 @@ import pytest
 from cli_runner import run_command, run_json_command
 from stored_projects import unpack_project
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.compat.conversion.recorded_inputs import restore_recorded_inputs
+from orbital_rebalancer.compat.conversion.recorded_world import rebuild_older_world
+from orbital_rebalancer.compat.conversion.relocation import read_relocated_scenario
+from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.relocation import read_relocated_scenario
-from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 
@@ -64,6 +66,15 @@ def test_edited_table_is_still_refused(project):
     path.write_text(path.read_text().replace("125000000", "125"))
     process = run_command("resume", project / "run", "--set=training.horizon_s=80", exit_status=2)
     assert "plan.ionrc" in process.stderr
+
+
+def test_report_of_an_unconverted_run_refuses_an_edited_table(project):
+    directory = RunDirectory(project / "run")
+    assert rebuild_older_world(directory).satellite_count == 2
+    path = project / "plan.ionrc"
+    path.write_text(path.read_text().replace("125000000", "125"))
+    with pytest.raises(InputError, match="changed since the run"):
+        rebuild_older_world(directory)
 
 
 def test_stored_run_keeps_the_layout_and_metadata_of_its_model(project, monkeypatch):

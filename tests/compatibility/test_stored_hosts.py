@@ -9,10 +9,9 @@ import msgspec
 import pytest
 from cli_runner import run_command, run_json_command
 from cluster_support import HOST_COUNT, Launcher, find_free_hosts
-from etcd_support import SECRET, require_etcd, wait_until
+from etcd_support import SECRET, require_etcd
 from stored_projects import read_files, read_payloads, unpack_project
 
-from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.runs.location import read_machine_hash
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
@@ -83,22 +82,20 @@ def read_recorded_payloads(project, run_directory):
     return list(payloads.values())
 
 
-def read_format_version(directory):
-    return json.loads((directory / "run.json").read_text())["format_version"]
-
-
 def list_hosts(project, name):
     return [project / f"runs/{name}/host-{index}" for index in range(HOST_COUNT)]
 
 
-def build_launch_arguments(project, directory):
-    """Return the command that started the host of directory."""
-    identity = json.loads((directory / "run.json").read_text())
-    options = identity["options"]
-    arguments = ["launch", directory.parent / "scenario.toml", "--output", directory]
-    shutil.copy(directory / "scenario.toml", arguments[1])
-    arguments += ["--hosts", ",".join(options["hosts"]), "--index", options["host_index"]]
-    return [*arguments, "--run-name", options["run_name"]]
+def list_launch_commands(directories):
+    """Return the arguments of a Launcher that repeats the first command, for each host."""
+    options = json.loads((directories[1] / "run.json").read_text())["options"]
+    path = shutil.copy(directories[1] / "scenario.toml", directories[1].parent)
+    arguments = "launch", path, "--hosts", ",".join(options["hosts"])
+    arguments += "--run-name", options["run_name"]
+    return [
+        (directory, *arguments, "--output", directory, "--index", index)
+        for index, directory in enumerate(directories)
+    ]
 
 
 def wait_for_target(launchers, old_payloads):
@@ -151,9 +148,35 @@ def test_killed_run_of_one_host_resumes_from_the_log_in_etcd(project, start_laun
 def test_repeated_launch_continues_with_an_empty_replacement(project, start_launcher):
     directories = list_hosts(project, "killed")
     old_payloads = read_recorded_payloads(project, directories[0])
-    commands = [(path, *build_launch_arguments(project, path)) for path in directories]
+    commands = list_launch_commands(directories)
     shutil.rmtree(directories[2])
-    launchers = [start_launcher(*command) for command in commands[:2]]
-    wait_until(lambda: read_format_version(directories[0]) == FORMAT_VERSION)
-    launchers.append(start_launcher(*commands[2]))
+    launchers = [start_launcher(*command) for command in reversed(commands)][::-1]
     assert wait_for_target(launchers, old_payloads)["restored_tile_count"] > 0
+
+
+@pytest.mark.parametrize("format_version", ["3-replaced"])
+def test_empty_replacement_gets_the_inputs_as_the_other_hosts_read_them(project, start_launcher):
+    """This release refuses the images and the contact table in a new run."""
+    directories = list_hosts(project, "misread")
+    commands = list_launch_commands(directories)
+    round_count = run_json_command("status", directories[0])["round_count"]
+    shutil.rmtree(directories[2])
+    for horizon_s in (6, 12):
+        extension = f"--set=training.horizon_s={horizon_s}"
+        launchers = [start_launcher(path, "resume", path, extension) for path in directories[:2]]
+        command = (directories[2], "resume", directories[2]) if horizon_s == 12 else commands[2]
+        launchers.append(start_launcher(*command, extension))
+        for launcher, exit_status in zip(reversed(launchers), (0, 0, 3), strict=True):
+            launcher.wait(exit_status)
+        previous_count = round_count
+        round_count = run_json_command("status", directories[0])["round_count"]
+        assert round_count > previous_count
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+
+
+@pytest.mark.parametrize("format_version", ["3-replaced"])
+def test_hosts_that_were_upgraded_before_the_first_entry_use_one_job_id(project, start_launcher):
+    directories = list_hosts(project, "waiting")
+    commands = list_launch_commands(directories)
+    commands[2] = directories[2], "resume", directories[2]
+    wait_for_target([start_launcher(*command) for command in commands], [])

@@ -5,10 +5,10 @@ import pytest
 import tifffile
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.images import load_tiles
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

@@ -71,6 +71,7 @@ def table_run(tmp_path_factory):
     (inputs / "scenario.toml").write_text(TABLE_SCENARIO)
     run_command("run", inputs / "scenario.toml", "--output", directory, exit_status=3)
     shutil.rmtree(inputs)
+    shutil.rmtree(directory / "inputs")
     write_report(directory, figure_format="svg")
     return directory
 

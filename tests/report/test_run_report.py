@@ -12,7 +12,7 @@ from report_names import CLASS_NAMES
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.report.baselines import rebuild_world
+from orbital_rebalancer.report.baselines import predict_baseline, rebuild_world
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.map_layout import load_land_rings
 from orbital_rebalancer.report.run_data import read_run
@@ -141,8 +141,7 @@ def test_one_satellite_with_and_without_a_round(tmp_path, horizon_s):
     assert "1 satellite," in html
     assert "the satellites have no orbits" in html
     (tmp_path / "contacts.csv").write_text("source,target,start_s,end_s,rate_bps\ngs0,a,0,99,2e9")
-    with pytest.raises(InputError, match="changed since the run"):
-        rebuild_world(RunDirectory(tmp_path / "run"))
+    assert set(rebuild_world(RunDirectory(tmp_path / "run")).contacts.rows["rate_bps"]) == {1e9}
 
 
 def test_the_plotting_backend_of_a_notebook_is_ignored(comparison, tmp_path, monkeypatch):
@@ -188,14 +187,15 @@ def test_receivers_and_links_are_ranked_by_load(fault_run):
     assert (links["tiles_s"] + links["models_s"]).diff().max() < 1e-9
 
 
-def test_edited_overrides_give_no_baselines(tmp_path):
+def test_edited_overrides_do_not_change_the_baselines(tmp_path):
     (path := tmp_path / "fleet.csv").write_text("satellite,tiles_per_s\nsat0,50\n")
     options = [*QUICK_OPTIONS, f"--set=constellation.overrides={path}"]
     run_command("run", *options, "--output", tmp_path / "run")
-    path.write_text("satellite,tiles_per_s\n\nsat0,50")
-    rebuild_world(RunDirectory(tmp_path / "run"))
     path.write_text("satellite,tiles_per_s\nsat0,1\n")
-    assert "constellation.overrides has changed" in write_report(tmp_path / "run").read_text()
+    assert rebuild_world(RunDirectory(tmp_path / "run")).tiles_per_s[0] == 50
+    path.unlink()
+    directory = RunDirectory(tmp_path / "run")
+    assert predict_baseline(directory, rebuild_world(directory), "none").reaches_target
 
 
 def test_a_nearer_horizon_keeps_the_lower_bound_of_a_forecast():

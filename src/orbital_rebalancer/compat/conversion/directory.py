@@ -14,6 +14,10 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.compat.conversion.etcd_keys import convert_etcd_keys
 from orbital_rebalancer.compat.conversion.fault_checkpoint import restore_fault_checkpoint
 from orbital_rebalancer.compat.conversion.inputs import convert_inputs
+from orbital_rebalancer.compat.conversion.unstarted_host import (
+    convert_unstarted_host,
+    is_unstarted_host,
+)
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -40,11 +44,15 @@ def convert_run(
     with lock_directory(directory), enter_stage(f"Converting to format version {FORMAT_VERSION}"):
         if not needs_conversion(directory):  # Another command has converted it before the lock.
             return
-        call_in_worker(partial(convert_inputs, scenario, directory, options))
-        _add_light_times(directory)
-        restore_fault_checkpoint(directory, options.host_index)
         with open_deployment(scenario, options, secret) as deployment:
-            convert_etcd_keys(StoppedLog(scenario, deployment, directory, range(0)))
+            log = StoppedLog(scenario, deployment, directory, range(0))
+            if options == read_identity(directory).options and is_unstarted_host(log):
+                call_in_worker(partial(convert_unstarted_host, scenario, directory, options))
+            else:
+                call_in_worker(partial(convert_inputs, scenario, directory, options))
+                _add_light_times(directory)
+                restore_fault_checkpoint(directory, options.host_index)
+                convert_etcd_keys(log)
         write_identity(directory, replace(read_identity(directory), format_version=FORMAT_VERSION))
         sync_path(directory.root)
 

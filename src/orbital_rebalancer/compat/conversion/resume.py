@@ -4,23 +4,13 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.compat.conversion.directory import convert_run, needs_conversion
-from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.compat.conversion.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.resume import build_request, find_final_summary, resume_run
 from orbital_rebalancer.runs.run import ProgressCallback
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.scenario.loader import Overrides
-from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.transport.credentials import read_secret
-
-
-def read_resumed_scenario(directory: RunDirectory) -> Scenario:
-    """Only an unconverted run needs its original inputs, which may have moved."""
-    if needs_conversion(directory):
-        return read_relocated_scenario(directory)
-    return read_stored_scenario(directory.scenario)
 
 
 def convert_and_resume(

@@ -8,6 +8,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.compat.conversion.directory import needs_conversion
+from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import (
     JobDescription,
@@ -16,8 +18,6 @@ from orbital_rebalancer.runs.fingerprint import (
     hash_dataset,
 )
 from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.outputs import IDENTITY_FILE
-from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
@@ -26,15 +26,22 @@ from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.initial_split import load_run_dataset
 
 
+def read_run_scenario(directory: RunDirectory) -> Scenario:
+    """Return the run's scenario. Only an unconverted run needs to find its originals."""
+    if needs_conversion(directory):
+        return read_relocated_scenario(directory)
+    return read_stored_scenario(directory.scenario)
+
+
 def read_relocated_scenario(directory: RunDirectory) -> Scenario:
     """Return the run's scenario, with each path replaced by one of its candidates that exist.
 
     That is the first one with the recorded content, or else the first. The caller verifies it.
     """
     scenario, root = read_stored_scenario(directory.scenario), Path(os.path.abspath(directory.root))
-    identity = read_identity(directory) if (directory.root / IDENTITY_FILE).exists() else None
-    previous_root = identity and identity.directory and decode_path(identity.directory)
-    description = identity.description if identity else JobDescription()
+    identity = read_identity(directory)
+    previous_root = identity.directory and decode_path(identity.directory)
+    description = identity.description
     has_moved = previous_root != str(root)
 
     def list_candidates(path: str) -> Iterator[Path]:
