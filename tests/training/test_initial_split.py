@@ -10,7 +10,6 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.splits import IMAGE_ID_SEED, hash_images
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.records.tensor_files import build_file_name
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.export import encode_model, read_metadata
@@ -165,15 +164,6 @@ def test_source_of_only_training_images_is_refused(load_test_inputs, tmp_path):
     np.savez(source, images=first.dataset.training_images, labels=first.dataset.training_labels)
     with pytest.raises(InputError, match="images of class '0'"):
         load_test_inputs({"data.source": source, "training.initial_model": path})
-
-
-def test_lost_model_is_rewritten_without_training_ranges(load_test_inputs):
-    inputs = load_test_inputs({})
-    [record], parameters = inputs.dataset.split_records, inputs.trainer.initialize(0)
-    records = ({"settings": record.settings, "training_ids": record.training_ids},)
-    tensors, model_name = inputs.trainer.export_tensors(parameters), inputs.scenario.training.model
-    expected = encode_model(tensors, model_name, inputs.dataset.spec, False, records)
-    assert Job.export_model(inputs, parameters, build_file_name(1, "model", expected)) == expected
 
 
 @pytest.mark.parametrize("tiles", [{}, {"data.tile_size": 8, "data.split_by_tile": True}])

@@ -136,7 +136,7 @@ class Job:
         model_name, spec = self.scenario.training.model, self.dataset.spec
         has_default_split = data.has_custom_tiles and not data.split_by_tile
         encode_file = partial(encode_model, tensors, model_name, spec, has_default_split)
-        content = encode_file(self.dataset.split_records)
+        content = encode_file(self.dataset.split_records, bool(self.trainer.has_unknown_split))
         if logged_name is None or is_intact(logged_name, content):
             return content
         return encode_file()

@@ -37,6 +37,8 @@ class JobTables(msgspec.Struct, frozen=True):
     """The counts that the policy table:FILE leads to."""
     calibration: Calibration | None
     """Of planner.calibration."""
+    has_unknown_split: bool | None = None
+    """That of the Trainer."""
 
 
 class _StoredOrbits(msgspec.Struct, frozen=True):

@@ -97,7 +97,10 @@ class Inputs:
             calibration = read_calibration(Path(path), scenario, len(self.class_names))
         names = self.satellite_names, self.class_names
         table_counts = read_table_counts(scenario, *names, self.label_counts)
-        return JobTables(self.label_counts, self.faults, table_counts, calibration)
+        has_unknown_split = self.trainer.has_unknown_split
+        return JobTables(
+            self.label_counts, self.faults, table_counts, calibration, has_unknown_split
+        )
 
     @cached_property
     def profile(self) -> JobProfile:

@@ -155,5 +155,6 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
         "test_accuracy": float(recalls.mean()),
         "min_class_recall": float(recalls.min()),
         "test_recalls": dict(zip(job.dataset.spec.class_names, recalls.tolist(), strict=True)),
+        "has_unknown_initial_split": job.trainer.has_unknown_split,
         "model_sha256": hashlib.sha256(model_file).hexdigest(),
     }

@@ -43,6 +43,7 @@ class StoredInputs(Inputs):
             scenario = replace(scenario, training=replace(scenario.training, initial_model=path))
         trainer = build_validated_trainer(scenario, self.dataset, self.has_legacy_layout)
         trainer.import_initial_weights(encoding.decode_weights(self._map_file(encoding.WEIGHTS)))
+        trainer.has_unknown_split = self.tables.has_unknown_split
         return trainer
 
     def record_modules(self) -> AbstractContextManager[None]:

@@ -34,6 +34,8 @@ class ModelMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether a run with custom tiles used the split of the default tiles, as 0.3.0 never did."""
     splits: tuple[SplitRecord, ...] = ()
     """The training splits of the run and of its chain of initial models. 0.3.0 recorded none."""
+    has_unknown_split: bool = False
+    """Whether that chain begins with weights whose training images are unknown."""
 
 
 class Prediction(NamedTuple):
@@ -50,10 +52,13 @@ def encode_model(
     spec: TileSpec,
     has_default_split: bool = False,
     splits: tuple[SplitRecord, ...] = (),
+    has_unknown_split: bool = False,
 ) -> bytes:
     """Return the safetensors file of Trainer.export_tensors. Equal inputs give equal bytes."""
     metadata = msgspec.json.encode(
-        ModelMetadata(FORMAT_VERSION, model_name, spec, has_default_split, splits)
+        ModelMetadata(
+            FORMAT_VERSION, model_name, spec, has_default_split, splits, has_unknown_split
+        )
     )
     return safetensors.numpy.save(tensors, {METADATA_KEY: metadata.decode()})
 

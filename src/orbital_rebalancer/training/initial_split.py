@@ -77,9 +77,35 @@ def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
 def build_with_split_check(
     scenario: Scenario, dataset: Dataset, build_trainer: Callable[[], Trainer]
 ) -> Trainer:
-    """Return build_trainer(). Apply require_disjoint_splits to the model files that it loads."""
+    """Return build_trainer(), with has_unknown_split set unless the run is an older one.
+
+    Apply require_disjoint_splits to the model files that it loads.
+    """
+    trainer, loaded_metadata = _build_recording_files(scenario, build_trainer)
+    if is_resuming():
+        return trainer
+    for metadata, subject in loaded_metadata.items():
+        _require_disjoint_records(scenario, dataset, metadata, subject)
+    sources: list[ModelMetadata | None] = []
+    if scenario.training.initial_model is not None:
+        sources = [_read_initial_metadata(scenario)]
+    elif trainer.model.layout.loaded_names:
+        sources = [*loaded_metadata] or [None]
+    trainer.has_unknown_split = any(
+        metadata is None
+        or metadata.has_unknown_split
+        or not (metadata.splits or _infer_split_records(scenario, metadata, dataset))
+        for metadata in sources
+    )
+    return trainer
+
+
+def _build_recording_files(
+    scenario: Scenario, build_trainer: Callable[[], Trainer]
+) -> tuple[Trainer, dict[ModelMetadata, str]]:
+    """Also return a description of each model file that a factory loads, by its metadata."""
     if not is_import_path(scenario.training.model) or not find_spec("torch"):
-        return build_trainer()
+        return build_trainer(), {}
     from orbital_rebalancer.training.pytorch.loaded_files import record_loaded_files
 
     with record_loaded_files() as files:
@@ -95,9 +121,7 @@ def build_with_split_check(
         signatures = cast("TorchModel", trainer.model).weight_signatures
         key = scenario.training.model, tuple(signatures.items())
         loaded_metadata = _FACTORY_METADATA[key] = loaded_metadata or _FACTORY_METADATA.get(key, {})
-    for metadata, subject in () if is_resuming() else loaded_metadata.items():
-        _require_disjoint_records(scenario, dataset, metadata, subject)
-    return trainer
+    return trainer, loaded_metadata
 
 
 def _require_disjoint_records(

@@ -36,6 +36,8 @@ class Trainer:
 
     def __init__(self, model: Model, scenario: Scenario, spec: TileSpec) -> None:
         self.model = model
+        self.has_unknown_split: bool | None = None
+        """Whether the initial weights may have been trained on held-out images, if determined."""
         self._class_count = spec.class_count
         self.parameter_count = len(model.parameters)
         self._class_names = spec.class_names
