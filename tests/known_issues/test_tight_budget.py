@@ -1,4 +1,4 @@
-"""Open bug: the move to a leader that trains alone exhausts a budget that suffices without it."""
+"""Open bug: `planned` exhausts a budget that suffices for `none`."""
 
 import pytest
 from known_issues.support import guard_setup, mark_known_issue
@@ -19,9 +19,9 @@ tiles_per_s = 500
 max_samples_per_round = 2048
 target_accuracy = 0.35
 horizon_s = 100
-energy_budget_wh = 0.15
+energy_budget_wh = 0.065
 """
-KNOWN_ISSUE = mark_known_issue("a move may spend half of the remaining budget")
+KNOWN_ISSUE = mark_known_issue("planned needs 0.072 Wh, and none 0.057 Wh")
 
 
 @pytest.mark.parametrize("policy", ["none", pytest.param("planned", marks=KNOWN_ISSUE)])
