@@ -72,6 +72,22 @@ def test_extension_that_an_earlier_release_began_is_repeated(tmp_path):
     assert summary["round_count"] > round_count
 
 
+@pytest.mark.parametrize(
+    ("format_version", "name"), [(3, "orbit-finished"), ("7-features", "budget-killed")]
+)
+def test_summary_without_a_further_round_has_the_energy_of_bundles(tmp_path, format_version, name):
+    """The launcher of orbit-finished was killed between its Finish and its summary."""
+    directory = unpack_project(format_version, tmp_path) / "runs" / name
+    (directory / "summary.json").unlink(missing_ok=True)
+    summary = orbital.resume(directory, finish=name == "budget-killed").summary
+    assert summary["bundle_energy_wh"] > 0
+    assert orbital.check(directory).violations == []
+    path = directory / "summary.json"
+    energy_wh = summary["energy_wh"] - summary["bundle_energy_wh"]
+    path.write_text(json.dumps(summary | {"energy_wh": energy_wh, "bundle_energy_wh": 0.0}))
+    assert orbital.check(directory).verdict == "violated"
+
+
 @pytest.fixture
 def ended_runs(tmp_path):
     """Release 0.3.0 deleted injector/ when a run finished."""

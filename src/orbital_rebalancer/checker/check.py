@@ -165,14 +165,16 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        compute_bounds = None
-        if summary.get("format_version") in range(FIRST_FACT_FORMAT_VERSION):
+        compute_bounds, bundle_loads = None, list_bundle_charges(log)[:, 1:]
+        has_older_summary = summary.get("format_version") in range(FIRST_FACT_FORMAT_VERSION)
+        has_older_genesis = log.genesis.format_version < FIRST_FACT_FORMAT_VERSION
+        # An older job that is finished without running again has no Charge entry.
+        if has_older_summary or (has_older_genesis and not len(bundle_loads)):
             lost_loads = list_lost_loads(directory, history.list_events(LoadDebited))
             bundle_loads = np.vstack([debits.bundle_loads, *lost_loads])
+        if has_older_summary:
             replicated = read_replicated_debits(directory)
             compute_bounds = partial(replay.compute_margin_bounds, replicated)
-        else:
-            bundle_loads = list_bundle_charges(log)[:, 1:]
         margins = MarginRules(replay.compute_charged_margin, compute_bounds)
         debits = debits._replace(bundle_loads=bundle_loads)
         check_summary(summary, log, history, scenario, world, debits, margins, findings)
