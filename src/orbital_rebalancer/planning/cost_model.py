@@ -63,9 +63,13 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
     return np.asarray(order.argsort() < max(share * len(order), MIN_TRAINER_COUNT))
 
 
+def count_checkpoint_bits(scenario: Scenario) -> float:
+    return 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+
+
 def count_final_bits(scenario: Scenario) -> float:
-    """Return the size of the checkpoints with which the ground confirms the target."""
-    return STREAK_LENGTH * 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+    """Return the size of two checkpoints, for a quick estimate. A third usually overlaps them."""
+    return 2 * count_checkpoint_bits(scenario)
 
 
 def count_distinct_tiles(

@@ -12,7 +12,7 @@ from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
-from orbital_rebalancer.planning.cost_model import count_final_bits
+from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
 from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
@@ -21,7 +21,11 @@ from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
+from orbital_rebalancer.prediction.progress import (
+    STREAK_LENGTH,
+    ProgressState,
+    estimate_remaining_progress,
+)
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.routes import RouteRequest
@@ -130,6 +134,8 @@ def forecast_run(
     missed = "the target is not predicted"
     if time_s > end_s == training.horizon_s:
         stop_reason = f"{missed} within training.horizon_s = {training.horizon_s:g}"
+        if (earliest_s := bounds[0][0]) < end_s:
+            stop_reason += f", although its 90% interval starts at {earliest_s:.0f} s"
     elif time_s > end_s and not stop_reason:
         stop_reason = (
             f"{missed} before the contact or sunlight table is exhausted, at {end_s:.0f} s"
@@ -210,9 +216,14 @@ def _predict_delivery(planner: Planner, snapshot: PlannerInput) -> float:
     """Return the time from snapshot until the ground has committed the final checkpoints."""
     if snapshot.leader is None:
         return 0.0  # The ground's own epochs include ground.round_overhead_s.
-    world, bits = planner.world, count_final_bits(planner.scenario)
-    request = RouteRequest(snapshot.leader, world.satellite_count, snapshot.time_s, bits)
-    arrival_s = route_bundle(world, request).arrival_s
+    world, bits = planner.world, count_checkpoint_bits(planner.scenario)
+    arrival_s, free_s = snapshot.time_s, dict[int, float]()
+    for _ in range(STREAK_LENGTH):
+        request = RouteRequest(
+            snapshot.leader, world.satellite_count, snapshot.time_s, bits, free_s
+        )
+        routing = route_bundle(world, request)
+        arrival_s, free_s = max(arrival_s, routing.arrival_s), routing.free_s
     return arrival_s + planner.scenario.ground.round_overhead_s - snapshot.time_s
 
 

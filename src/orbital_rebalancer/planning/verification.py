@@ -4,11 +4,12 @@ The choice of the aggregator and the forecast both use the corrected time, so th
 """
 
 from orbital_rebalancer.planning.actions import Action, Decision, Outcome
-from orbital_rebalancer.planning.cost_model import IDEAL, STOCK, CostModel, count_final_bits
+from orbital_rebalancer.planning.cost_model import IDEAL, STOCK, CostModel, count_checkpoint_bits
 from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
 from orbital_rebalancer.planning.scheduling.waiting import can_downlink_update, get_max_wait
 from orbital_rebalancer.planning.snapshots import delay_snapshot
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 
 
 def has_extrapolated_stock(model: CostModel, decision: Decision) -> bool:
@@ -71,11 +72,11 @@ def _predict_scheduled_time(model: CostModel, decision: Decision) -> float:
 def _predict_downlink_end(model: CostModel, time_s: float) -> float:
     """Return the least time by which all downlinks can carry the final checkpoints.
 
-    The cost model's time_s assumes that the pass in which they start is long enough.
+    The cost model's time_s assumes that two of them overlap, and that one pass suffices.
     """
     origin_s = model.snapshot.time_s
     start_s = origin_s + max(time_s - model.final_downlink_s, 0)
     if start_s >= model.cohorts.timeline.bounds_s[-1]:
         return time_s  # Distant contacts are slow to generate.
-    bits = count_final_bits(model.scenario)
+    bits = STREAK_LENGTH * count_checkpoint_bits(model.scenario)
     return start_s - origin_s + estimate_ground_transfer(model.world, start_s, bits, False)
