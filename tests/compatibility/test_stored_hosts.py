@@ -12,6 +12,7 @@ from cluster_support import HOST_COUNT, Launcher, find_free_hosts
 from etcd_support import SECRET, require_etcd
 from stored_projects import read_files, read_payloads, unpack_project
 
+from orbital_rebalancer.records.store import JOURNAL_NAME
 from orbital_rebalancer.runs.location import read_machine_hash
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
@@ -136,6 +137,24 @@ def test_finished_hosts_are_extended(project, start_launcher):
     launchers = [start_launcher(path, "resume", path, extension) for path in directories]
     summary = wait_for_target(launchers, old_payloads)
     assert (summary["fault_count"], summary["restored_tile_count"]) == (2, 0)
+
+
+@pytest.mark.parametrize("format_version", [3])
+def test_killed_hosts_are_finished_one_after_another(project, start_launcher):
+    """Host 1 has no evidence of the run, and finds the log only after host 2 has moved it."""
+    directories = list_hosts(project, "killed")
+    for path in (
+        *directories[1].glob(f"satellites/*/{JOURNAL_NAME}"),
+        directories[1] / "progress.json",
+    ):
+        path.unlink()
+    options = "--finish", "--set=cluster.stall_timeout_s=20"
+    for path in directories[:0:-1]:
+        run_command("resume", path, *options)
+    summary = run_json_command("resume", directories[0], *options, exit_status=3)
+    assert summary["outcome"] == "stopped"
+    identities = [json.loads((path / "run.json").read_text()) for path in directories]
+    assert len({identity["run_id"] for identity in identities}) == 1
 
 
 def test_killed_run_of_one_host_resumes_from_the_log_in_etcd(project, start_launcher):

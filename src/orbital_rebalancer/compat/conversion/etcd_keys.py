@@ -29,7 +29,9 @@ def convert_etcd_keys(log: StoppedLog) -> None:
     if identity.log_id or not log.is_on_etcd:
         return
     with enter_stage("Moving the commit log to its run id in etcd"):
-        run_id = log.query_log(lambda _: _move_logs(log, identity), str)
+        run_id = log.query_log(
+            lambda _: _move_logs(log, identity) or _find_moved_run(log, identity), str
+        )
     write_identity(log.directory, replace(identity, run_id=run_id, log_id=run_id))
     sync_path(log.directory.root)
 
@@ -45,8 +47,7 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
             if not old_log.get_length() or identity.run_id not in ("", run_id):
                 _refuse_outdated_copy(log, identity)
                 return identity.run_id
-            genesis = decode_log_record(old_log.read_entry(0).payload)
-            if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
+            if not is_older_genesis(old_log.read_entry(0).payload, identity):
                 return identity.run_id
             _save_debits(log, run_name)
             _copy_handovers(old, new := log.select_log(run_id))
@@ -59,6 +60,20 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
         old_log.delete_log()
     delete_handovers(old.deployment, log.scenario)
     return run_id
+
+
+def _find_moved_run(log: StoppedLog, identity: RunIdentity) -> str:
+    """Return the run_id of the job's log if another host has moved it, or else an empty string."""
+    with contextlib.closing(log.open_etcd_log()) as named_log, contextlib.suppress(LogCorruptError):
+        if named_log.get_length() and is_older_genesis(named_log.read_entry(0).payload, identity):
+            return named_log.read_first_leader_id()
+    return ""
+
+
+def is_older_genesis(payload: bytes, identity: RunIdentity) -> bool:
+    """Return whether payload begins a log of identity's job under a format without run ids."""
+    genesis = decode_log_record(payload)
+    return isinstance(genesis, Genesis) and genesis.job_id == identity.job_id and not genesis.run_id
 
 
 def _read_values(log: StoppedLog, key: str, range_end: str = "") -> list[bytes]:

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from orbital_rebalancer.compat.conversion.etcd_keys import is_older_genesis
 from orbital_rebalancer.compat.reading.run_ids import derive_run_id
-from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME
 from orbital_rebalancer.runs.host_directory import discard_unstarted_state, store_settings
@@ -23,13 +23,11 @@ from orbital_rebalancer.storage.commit_log import CommitLog
 
 def is_unstarted_host(log: StoppedLog) -> bool:
     """Return whether neither the directory nor etcd has an entry of the directory's job."""
-    directory, job_id = log.directory, read_identity(log.directory).job_id
+    directory, identity = log.directory, read_identity(log.directory)
 
     def begins_job(commit_log: CommitLog) -> bool:
-        if not commit_log.get_length():
-            return False
-        genesis = decode_log_record(commit_log.read_entry(0).payload)
-        return isinstance(genesis, Genesis) and genesis.job_id == job_id
+        has_entry = commit_log.get_length() > 0
+        return has_entry and is_older_genesis(commit_log.read_entry(0).payload, identity)
 
     return not (
         log.host_count == 1
