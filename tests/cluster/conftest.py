@@ -53,7 +53,7 @@ def host_addresses():
 def start_host(start_launcher, etcd_settings, host_addresses, tmp_path):
     def start_host(index, settings, environment=None, **options):
         directory = tmp_path / f"host-{index}"
-        arguments = ["launch", SCENARIO, "--hosts", host_addresses, "--bind", "127.0.0.1"]
+        arguments = ["launch", SCENARIO, "--hosts", host_addresses, "--bind", "localhost"]
         arguments += ["--index", index, "--output", directory, "--run-name", tmp_path.name]
         arguments += build_options(etcd_settings | settings)
         environment = {"ORBITAL_REBALANCER_SECRET": SECRET} | (environment or {})

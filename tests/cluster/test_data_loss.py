@@ -36,7 +36,7 @@ def test_summary_reports_corrupt_tiles_that_no_satellite_has_read(start_run, ref
     assert codes == {"final-store-incomplete"}
 
 
-def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host):
+def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host, resume_host):
     settings = {"cluster.standby_count": 2, "cluster.restoration_timeout_s": 0}
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].wait_for_middle_epoch()
@@ -46,6 +46,7 @@ def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host):
     for launcher in launchers[1:]:
         launcher.wait()
     shutil.rmtree(directory := launchers[0].directory)
+    resume_host(launchers[1].directory)  # It admits the empty host.
     summary = start_host(0, settings).wait(exit_status=4)
     assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
     assert list(summary["missing_tile_counts"]) == ["sat0", "sat1", "sat2"]

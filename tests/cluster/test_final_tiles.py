@@ -27,9 +27,10 @@ def test_results_count_the_handoffs_of_the_epochs_after_the_target(start_run, tm
         rows = list(csv.DictReader(file))
     assert sum(int(row["tile_count"]) for row in rows) == summary["moved_tile_count"] == sum(counts)
     run = read_run(RunDirectory(Path(summary["directory"])))
-    assert run.sent_counts.sum() == run.received_counts.sum() == sum(counts)
+    sent_counts, received_counts = run.tiles.sent_tile_count, run.tiles.received_tile_count
+    assert sent_counts.sum() == received_counts.sum() == sum(counts)
     changes = (run.final_counts - run.initial_counts).sum(axis=1)
-    assert changes.tolist() == (run.received_counts - run.sent_counts).tolist()
+    assert changes.tolist() == (received_counts - sent_counts).tolist()
 
 
 def test_restoration_energy_omits_the_moves_of_uncommitted_epochs(start_run, tmp_path):

@@ -190,9 +190,9 @@ def test_log_that_is_archived_at_the_quota_leaves_its_marker(tmp_path):
             with pytest.raises(LogUnwritableError):
                 for index in range(100):
                     log.append(1, index, bytes(2**20))
-            log.archive_log()
-            return log.is_archived(), log.is_job_archived("leader"), log.get_length()
+            assert log.archive_log(b"record", log.get_length())
+            return log.is_archived(), log.read_deletion_record(), log.get_length()
 
     require_etcd()
     with run_local_etcd(tmp_path / "etcd", quota_bytes=2**24) as cluster:
-        assert archive_full_log() == (True, True, 0)
+        assert archive_full_log() == (True, b"record", 0)

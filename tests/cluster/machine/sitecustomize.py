@@ -5,7 +5,7 @@ import socket
 import time
 
 SLOW_SYNC_S = 1.0
-_fdatasync = os.fdatasync
+_fdatasync, _getaddrinfo = os.fdatasync, socket.getaddrinfo
 
 
 def sync_slowly(descriptor):
@@ -14,7 +14,13 @@ def sync_slowly(descriptor):
     _fdatasync(descriptor)
 
 
+def resolve_through_proxy(host, port, *arguments, **options):
+    """The tests name their --hosts by address, and --bind as localhost."""
+    host = os.environ["PROXY_ADDRESS"] if (host, port) == ("127.0.0.1", None) else host
+    return _getaddrinfo(host, port, *arguments, **options)
+
+
 if "SLOW_DISK_FILE" in os.environ:
     os.fdatasync = sync_slowly
 if "PROXY_ADDRESS" in os.environ:
-    socket.gethostbyname = lambda name: os.environ["PROXY_ADDRESS"]
+    socket.getaddrinfo = resolve_through_proxy
