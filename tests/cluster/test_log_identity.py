@@ -117,9 +117,7 @@ def test_tiles_that_were_generated_for_a_lost_log_never_join_the_job(
     assert any(stray.directory.glob("satellites/*/segment-*"))
     option = "--set=training.horizon_s=300"
     resumed = [resume_host(launcher.directory, option) for launcher in launchers[:2]]
-    stray.wait(exit_status=2)
-    assert "different run ids" in stray.read_stderr()
-    wait_for_exits([*resumed, start_host(2, settings)], 3, 0, 0)
+    wait_for_exits([*resumed, stray], 3, 0, 0)
     summary = json.loads((launchers[0].directory / "summary.json").read_text())
     assert len(summary["missing_tile_counts"]) == 3
 
@@ -257,11 +255,14 @@ def test_empty_host_zero_extends_a_job_that_was_finished_early(start_host, resum
 def test_backup_of_all_hosts_continues_after_its_name_is_deleted(
     start_host, resume_host, etcd_access, tmp_path
 ):
+    """No tile moves, so the extended log ends with the same inventories as the backup's."""
+
     def extend_job(horizon_s, *exit_statuses):
         option, hosts = f"--set=training.horizon_s={horizon_s}", launchers[: len(exit_statuses)]
         wait_for_exits([resume_host(each.directory, option) for each in hosts], *exit_statuses)
 
-    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    launchers = start_hosts(start_host, SHORT_JOB | {"planner.policy": "none"})
+    wait_for_exits(launchers, 3, 0, 0)
     backups = [shutil.copytree(each.directory, f"{each.directory}-backup") for each in launchers]
     extend_job(200, 3, 0, 0)
     for launcher, backup in zip(launchers, backups, strict=True):
@@ -453,6 +454,19 @@ def test_resume_fetches_the_models_that_exceeded_the_handover(start_host, resume
     assert run_json_command("check", directory)["verdict"] == "passed"
     assert get_outcome(summary) == get_outcome(late_summary)
     assert len(list(directory.glob("models/*"))) == summary["model_version"]
+
+
+def test_finished_backup_of_host_zero_ends_a_reopened_job_with_a_new_summary(
+    start_host, resume_host, tmp_path
+):
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    backup = shutil.copytree(directory := launchers[0].directory, tmp_path / "backup")
+    reopening = resume_host(directory, "--set=training.horizon_s=200")
+    wait_for_stage(reopening, "Waiting for 3 hosts")
+    reopening.stop(signal.SIGINT)
+    shutil.rmtree(directory)
+    resume_host(backup.rename(directory), "--finish").process.wait()
+    assert json.loads((directory / "summary.json").read_text())["outcome"] == "stopped"
 
 
 @pytest.mark.parametrize("has_later_job", [False, True])

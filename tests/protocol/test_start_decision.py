@@ -86,6 +86,7 @@ def decide(position, log, command):
 OPEN, FINISHED, REACHED = build_log(), build_log(10, "horizon"), build_log(10, "reached")
 DELETED, DELETED_REACHED = build_deleted_log(), build_deleted_log(10, "reached")
 EXTENDED = build_log(20, limits=(FIRST, LATER))
+RECURRING_HEAD = replace(build_head(5, "horizon"), head_hash=DELETED.head.head_hash)
 APPLICANT = {"run_id": "run", "is_enrolled": False}
 
 MEMBERSHIP_ROWS = {
@@ -160,6 +161,18 @@ CONFLICT_ROWS = {
         RESUME,
         "finished with 10",
     ),
+    "backup of host 0 that ends with the same inventories": (
+        build_host(0, 5, "horizon", mirror=RECURRING_HEAD),
+        DELETED,
+        EXTEND,
+        "finished with 10",
+    ),
+    "moved backup of host 0": (
+        build_host(0, 5, "horizon", location="moved"),
+        DELETED,
+        RESUME,
+        "finished with 10",
+    ),
     "host 0 without etcd": (
         build_host(0, 10, "horizon"),
         UNREACHABLE,
@@ -194,6 +207,12 @@ SINGLE_HOST_ROWS = {
     ),
     "copy of a finished original": (build_single_host(5, location="copy"), DELETED, RESUME, Fork()),
     "backup of a finished run": (build_single_host(5), DELETED, RESUME, Fork()),
+    "backup that ends with the same inventories": (
+        build_single_host(5, "horizon", mirror=RECURRING_HEAD),
+        DELETED,
+        RESUME,
+        Fork(),
+    ),
     "forked run fills its log": (build_single_host(), ABSENT, RESUME, Restore()),
     "log and mirror are lost": (
         build_single_host(1, head_hash=b"", mirror=LogHead()),
@@ -210,6 +229,12 @@ SINGLE_HOST_ROWS = {
 }
 OPEN_JOB_ROWS = {
     "host resumes": (build_host(1), OPEN, RESUME, Join(FIRST)),
+    "moved host 0 has missed an extension": (
+        build_host(0, 10, "horizon", location="moved"),
+        EXTENDED,
+        RESUME,
+        Join(LATER),
+    ),
     "late host reads the limits": (build_host(1), EXTENDED, RESUME, Join(LATER)),
     "late host 0 reads the limits": (build_host(0), EXTENDED, RESUME, Join(LATER)),
     "first launch is repeated": (build_host(1), EXTENDED, LAUNCH, Join(LATER)),
@@ -332,6 +357,7 @@ OTHER_HOST_ROWS = {
         Wait(reasons.HOST_ZERO, Exit(), True),
     ),
     "lower horizon needs no host 0": (FINISHED_ONE, DELETED, SHORTEN, "cannot be lowered"),
+    "lower horizon precedes the summary": (build_host(1), DELETED, SHORTEN, "cannot be lowered"),
     "replacement waits": (build_host(1, 0), FINISHED, LAUNCH, WAIT_FOR_REOPENING),
     "lost log": (build_host(1), ABSENT, RESUME, Wait(reasons.HOST_ZERO, reasons.NOT_RESTORED)),
     "record is older than the host": (

@@ -158,8 +158,8 @@ def _find_exit(position: Position, log: LogState, command: Command) -> Exit | No
     mirror, is_original = position.mirror, position.location == "original"
     if not (position.is_published and mirror.outcome):
         return None
-    is_current = (log.head.length, log.head.head_hash) == (mirror.length, mirror.head_hash)
-    if is_original and log.storage in ("stored", "deleted") and not is_current:
+    shares_log = is_original or (position.host_count > 1 and position.location == "moved")
+    if shares_log and log.storage in ("stored", "deleted") and not mirror.has_same_end(log.head):
         return None
     if _find_reopening(position, mirror, command):
         return None
@@ -195,7 +195,7 @@ def _find_log_repair(position: Position, log: LogState) -> Decision | None:
     if log.storage == "stored":
         # A running host 0 catches up with an open log once its history shows that it has joined.
         return CatchUp(head.length) if head.outcome and mirror.length < head.length else None
-    is_deleted_head = log.storage == "deleted" and mirror.head_hash == head.head_hash
+    is_deleted_head = log.storage == "deleted" and mirror.has_same_end(head)
     if log.storage == "deleted" and mirror.length <= head.length and not is_deleted_head:
         return Refuse(
             "violation",
@@ -220,7 +220,7 @@ def _find_single_host_repair(position: Position, log: LogState) -> Decision | No
             return CatchUp(own_length)
     if mirror.length < position.length:
         return LOST_LOG
-    has_diverged = log.storage == "deleted" and head.head_hash != mirror.head_hash
+    has_diverged = log.storage == "deleted" and not mirror.has_same_end(head)
     if has_diverged or (position.location != "original"):
         return Fork()
     return None if log.storage == "stored" else Restore()
@@ -253,15 +253,16 @@ def _decide_without_open_job(position: Position, log: LogState, command: Command
     is_resumed = command.kind == "resume"
     if not (head.outcome or position.is_published):
         return UNREACHABLE if log.storage == "unreachable" else Wait(HOST_ZERO, NOT_RESTORED)
+    continues_training = _continues_training(position, head, command)
+    limits = _select_limits(position, head, command) if continues_training else None
+    if position.length and (refusal := _refuse_lower_horizon(position, head, limits)):
+        return refusal
     if not position.is_published and (position.length or command.kind == "finish"):
         return Publish(_get_limits(position, head))
     if command.kind == "finish":
         return Exit()
-    if not position.length:  # A replacement has no result, and lacks all its tiles.
+    if continues_training or not position.length:  # A replacement has no result, and no tiles.
         return Wait(HOST_ZERO, NOT_REOPENED)
-    if _continues_training(position, head, command):
-        limits = _select_limits(position, head, command)
-        return _refuse_lower_horizon(position, head, limits) or Wait(HOST_ZERO, NOT_REOPENED)
     if log.storage == "unreachable" and is_resumed:
         return UNREACHABLE
     if log.restored_entry_count or (is_resumed and log.storage == "stored"):

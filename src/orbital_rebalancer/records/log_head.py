@@ -20,6 +20,10 @@ class LogHead(msgspec.Struct, frozen=True, kw_only=True):
     limits: tuple[StoppingLimits, ...] = ()
     """All that the log has had, ending with the current ones. An older log may state none."""
 
+    def has_same_end(self, other: "LogHead") -> bool:
+        """The hash does not suffice: a fact is no link of the chain, so its payload can recur."""
+        return (self.length, self.head_hash) == (other.length, other.head_hash)
+
 
 def hash_payload(payload: bytes) -> bytes:
     return hashlib.sha256(payload).digest()

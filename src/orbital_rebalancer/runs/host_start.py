@@ -51,6 +51,7 @@ from orbital_rebalancer.runs.stopped_log import (
     StoppedLog,
 )
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
+from orbital_rebalancer.runtime.enrollment import request_enrollment
 from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
 
 if TYPE_CHECKING:
@@ -129,10 +130,11 @@ class HostStart:
             self._identity, run_id=step.run_id, log_id=step.run_id, enrollment_id=enrollment_id
         )
         self._log = self._log.select_log(step.run_id)
-        limits = self._state.head.limits if self._state.storage == "stored" else ()
-        if self._position.length:  # Its files are older than run ids, and stay as they are.
-            limits = (self._position.stored_limits,)
-        self._store_job(limits[-1] if limits else get_stopping_limits(self._log.scenario.training))
+        if enrollment_id:  # First, so that other hosts can answer while this one is stopped.
+            request = enrollment_id, self._position.host_index, self._position.host_count
+            self._log.use_log(lambda log: request_enrollment(log, *request))
+        # The command's limits may yet be refused, and the log's may be those of an earlier job.
+        self._store_job(self._position.stored_limits)
 
     def catch_up(self, length: int) -> None:
         remove_summary(self._directory)
@@ -169,9 +171,9 @@ class HostStart:
             return
         # Hosts that were started together would otherwise depose each other.
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
+        remove_summary(self._directory)  # A backup can have one although the log is open.
         records: list[Continuation | Limits] = [Limits(limits=step.limits)] if step.limits else []
         if isinstance(step, Reopen):
-            remove_summary(self._directory)
             records.insert(
                 0, Continuation(previous_hash=b"", polls_satellites=step.polls_satellites)
             )
@@ -312,6 +314,9 @@ class HostStart:
 
     def undo_refused_start(self, was_empty: bool) -> None:
         """Remove what this command has created in preparation: a directory, or a restored log."""
+        if was_empty and self._identity.enrollment_id:  # This holds even if etcd is unreachable.
+            remove_unstarted_run(self._directory)
+            return
         self._command, self._expired_wait = Command(), None
         with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.
             step = self.decide_step()

@@ -28,6 +28,7 @@ from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
 from orbital_rebalancer.records.log_head import LogHead
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
+from orbital_rebalancer.runs.host_directory import remove_summary
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
     collect_evidence,
@@ -274,6 +275,7 @@ class StoppedLog:
         finish, index = self._prepare_finish(status, reason)
         if self.use_log(has_job_finished):
             return
+        remove_summary(self.directory)  # A backup can have one although the log is open.
         if self.host_count > 1 and self.use_log(lambda log: log.get_length() == index):
             self.copy_from_etcd()  # A handed-over inventory is valid only at this length.
         if not (self.append_record(finish, index) or self.use_log(has_job_finished)):

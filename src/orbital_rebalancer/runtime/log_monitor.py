@@ -1,9 +1,12 @@
 """Follows the log for the launcher of one of several hosts, which may hear from no leader."""
 
 import contextlib
+import dataclasses
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
+from orbital_rebalancer.base.errors import LimitsChangedError
 from orbital_rebalancer.records.log_head import hash_payload
 from orbital_rebalancer.runtime.election import (
     RESTART_GRACE_FACTOR,
@@ -30,9 +33,10 @@ class _LogMonitor:
         """The last term whose first entry has been read."""
 
     def follow_log(self) -> None:
-        """Raise LimitsChangedError if the log has other limits than the launcher."""
+        """Raise LimitsChangedError unless the launcher has the limits and the log of its run."""
         log, term = self._log, self._log.get_leadership().term
         if not (length := log.get_length()):
+            self._require_unused_name()
             return
         if term != self._checked_term:
             last_term = log.read_entry(length - 1).term
@@ -43,6 +47,17 @@ class _LogMonitor:
         # Until an attempt has begun here, the history has no gap for what a backup has missed.
         if self._host.topology.host_index == 0 and self._host.counters.leader_endpoint[0]:
             self._mirror.update_mirror()
+
+    def _require_unused_name(self) -> None:
+        """A host that has found no log and created one must follow a log that host 0 restores."""
+        host, log = self._host, self._log
+        log_id = log.read_named_log_id(host.deployment.run_name)
+        if log_id in ("", log.log_id) or log.is_archived():
+            return
+        deployment = dataclasses.replace(host.deployment, log_id=log_id)
+        with contextlib.closing(deployment.open_log(host.job.scenario, Path())) as named_log:
+            if named_log.get_length():
+                raise LimitsChangedError(f"the run's name points to the log {log_id}")
 
     def record_position(self) -> None:
         if length := self._log.get_length():
