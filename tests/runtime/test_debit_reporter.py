@@ -1,7 +1,8 @@
 """A debit reaches the coordinator before any effect of its load does."""
 
-from orbital_rebalancer.records.history import EVENT_DECODER, LoadDebited
 from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReporter
+
+from orbital_rebalancer.records.history import EVENT_DECODER, LoadDebited
 
 
 def test_receiver_forwards_the_debit_of_a_sender_that_never_replies_to_each_coordinator():

@@ -41,15 +41,16 @@ class SeedResult:
 
     @property
     def failures(self) -> list[str]:
-        """Empty if the seed passes. No evidence is lost here, so nothing may stay unverified."""
-        return [
-            *([self.error] if self.error else []),
-            *(
-                f"{violation.promise} {violation.code}: {violation.message}"
-                for violation in self.check.violations
-            ),
-            *(f"unverified {code}: {count}" for code, count in self.check.unverified.items()),
-        ]
+        """Empty if the seed passes."""
+        return [*([self.error] if self.error else []), *list_check_failures(self.check)]
+
+
+def list_check_failures(check: CheckResult) -> list[str]:
+    """No evidence is lost in a simulation, so nothing may stay unverified."""
+    return [
+        *(f"{item.promise} {item.code}: {item.message}" for item in check.violations),
+        *(f"unverified {code}: {count}" for code, count in check.unverified.items()),
+    ]
 
 
 def _build_simulation(seed: int) -> Simulation:
