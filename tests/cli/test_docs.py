@@ -85,6 +85,7 @@ def test_readme_commands_succeed(tmp_path):
     assert commands
     # One seed and a low target keep the comparison short.
     quick_options = " --seeds 0 --set training.target_accuracy=0.3"
+    quick_options += " --set training.target_class_recall=0"
     script = "\n".join(line + quick_options * (" compare " in line) for line in commands)
     run_example(["sh", "-exc", script], tmp_path)
 
