@@ -1,4 +1,4 @@
-"""The faults and the unplanned traffic and loads in a run's history."""
+"""Finds events in a run's history, for starts and figures. The summary reads none of them."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -110,22 +110,12 @@ def _merge_debits(events: Iterable[Debited | LoadDebited]) -> Debits:
     return debits
 
 
-def build_load_rows(debits: Debits) -> RecordArray:
-    """Return the LOAD rows of debits."""
+def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
+    """Return the LOAD rows of the debits of these types, with those that format 7 replicated."""
+    replicated = read_replicated_debits(directory) if LoadDebited in types else []
+    debits = _merge_debits(chain(_find_events(directory, "host-*.jsonl", *types), replicated))
     rows = ((satellite, *load) for (satellite, _), loads in debits.items() for load in loads)
     return np.fromiter(rows, LOAD)
-
-
-def read_loads(
-    directory: RunDirectory, *types: type[Debited | LoadDebited], excluded_epoch: int | None = None
-) -> RecordArray:
-    """Return the LOAD rows of the debits of these types, including the replicated ones."""
-    replicated = read_replicated_debits(directory) if LoadDebited in types else []
-    events = chain(_find_events(directory, "host-*.jsonl", *types), replicated)
-    included = (
-        event for event in events if isinstance(event, LoadDebited) or event.epoch != excluded_epoch
-    )
-    return build_load_rows(_merge_debits(included))
 
 
 def read_parcel_hops(directory: RunDirectory) -> RecordArray:
