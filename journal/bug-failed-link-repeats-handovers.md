@@ -27,3 +27,8 @@ runs with the planner's own handovers, two changed, and were 13% and 24% later. 
 
 **Tests.** `test_handover_avoids_a_failed_last_hop` and `test_failed_handover_does_not_wait_for_a_late_detour` in
 `tests/protocol/orbit/test_failed_leaders.py`.
+
+**Under the meter.** With [the meter](energy-meter.md), a budget pays for any detour, which fixed three of the four cases of the known issue.
+The fourth had nothing to do with the budget: the first hop failed, the sender blamed the relay, and that relay was the only way to the
+successor. If no route avoids the relay, a handover now avoids only the link, within the same bound on a detour's duration.
+`test_handover_under_a_budget_avoids_the_failed_link` has all four.

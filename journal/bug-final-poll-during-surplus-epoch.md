@@ -19,3 +19,5 @@ The refused polls are charged to `restoration_energy_wh`. In the case above, the
 
 ## Test
 `test_polling_outlasts_a_surplus_epoch_in_orbit` in `tests/protocol/test_final_polling.py`.
+
+The ground now does wait for that deadline: [bug-first-restoration-epoch-refused.md](bug-first-restoration-epoch-refused.md).

@@ -23,3 +23,23 @@ overhead, and `check` does not verify it, since earlier runs lack it.
 
 ## Test
 `tests/protocol/orbit/test_ground_overhead.py`.
+
+## Second fix: every checkpoint waits
+The cost above was a wrong number: all other versions, and the mission time of a missed target, were too early. The failed attempt had
+two separate causes, and each has its own remedy.
+
+| Cause | Remedy |
+|---|---|
+| A waiting report was a part of a `Delivery`, so its tensors entered the log. | Its fragments go into one `report` file in `tensors/`. The log has only the name. If every copy is lost, the ground forgets the report, and the leader sends it again. |
+| A station's acknowledgement named the last *committed* checkpoint, which was now always the previous one. | It names the newest waiting checkpoint that extends the head. The ground knows at the arrival that it will commit that one. |
+
+`Delivery.time_s` is still a version's only time, so no reader changed. `check` now verifies the overhead for runs of format 8.
+
+| Option | Why not |
+|---|---|
+| Commit at the arrival, and log a second, later time | Every reader would need both times. An outage of the coordinator during the evaluation could not delay the version. |
+| Evaluate at the arrival, and keep the `ModelVersion` until its time | The version store holds one state, from which it rewrites the newest files at the end. It would have written an uncommitted model. |
+| Number the file after the version that it will become | A file of version `v` is evidence that `v - 1` was committed, so a queue of two would look like a rolled-back log. The file has the next version's number, and the ground retains it by name. |
+
+Each version costs one more log entry and one more stored file. In a job of 18 satellites with a version in every round, that
+raised the syncs of a round from 109 to 121 on three hosts, and its etcd transactions from 10.4 to 11.5.

@@ -1,5 +1,7 @@
 # A limit for each lease
 
+This design was replaced by [the meter](energy-meter.md). Commit 0ed03b7 has it.
+
 ## The problem
 The ground counted only committed energy, and a lease could spend all the rest. Every uncommitted epoch was therefore
 spent twice: surplus rounds (42 of 25 Wh), a lease at the horizon (26 of 15 Wh), undone plans and an old disk's fork. The one
