@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from cli_runner import run_command, run_json_command
 from cluster_support import HOST_COUNT, Launcher, find_free_hosts
-from etcd_support import SECRET, require_etcd
+from etcd_support import SECRET, require_etcd, wait_until
 from stored_projects import read_files, read_payloads, unpack_project
 
 from orbital_rebalancer.records.store import JOURNAL_NAME
@@ -174,7 +174,9 @@ def test_repeated_launch_continues_with_an_empty_replacement(project, start_laun
 
 
 @pytest.mark.parametrize("format_version", ["3-replaced"])
-def test_empty_replacement_gets_the_inputs_as_the_other_hosts_read_them(project, start_launcher):
+def test_empty_replacement_gets_the_inputs_as_the_other_hosts_read_them(
+    project, client, start_launcher
+):
     """This release refuses the images and the contact table in a new run."""
     directories = list_hosts(project, "misread")
     commands = list_launch_commands(directories)
@@ -183,6 +185,8 @@ def test_empty_replacement_gets_the_inputs_as_the_other_hosts_read_them(project,
     for horizon_s in (6, 12):
         extension = f"--set=training.horizon_s={horizon_s}"
         launchers = [start_launcher(path, "resume", path, extension) for path in directories[:2]]
+        # An empty host finds a finished job of an earlier format once host 0 has restored its log.
+        wait_until(lambda: b"/orbital-rebalancer/names/misread" in read_keys(client))
         command = (directories[2], "resume", directories[2]) if horizon_s == 12 else commands[2]
         launchers.append(start_launcher(*command, extension))
         for launcher, exit_status in zip(reversed(launchers), (0, 0, 3), strict=True):
