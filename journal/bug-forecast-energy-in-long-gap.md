@@ -16,13 +16,20 @@ rounds without an evaluation.
 
 **Test.** `tests/planning/test_gap_energy.py`.
 
-## Too low (open)
+## Too low (fixed later)
 
 **Symptom.** With a first pass of 65 s and a downlink of 100 kbit/s, `plan` predicts 60 s and 1.0 Wh. The run misses that pass, and takes 1,074 s and 3.6 Wh.
 The time's 90% interval reaches the next pass, but the energy has no interval.
 
 **Cause.** `count_final_bits` counts two of the three checkpoints that the target needs, although one takes as long as all the rounds here. Without the gap, the run takes 93 s.
 
-**Not attempted.** Counting three. `estimate_arrival` needs one contact for all the bits, so jobs with short passes would lose their forecast. The search also uses that size.
+**Fix.** The forecast routes each of the three checkpoints with the bundle router, behind the earlier ones, so they can use parallel links and several passes. If the job's end is not scheduled,
+they arrive no sooner than all downlinks together can carry them. Before, a job whose passes were all too short for two checkpoints was predicted never to end.
 
-**Test.** `tests/known_issues/test_forecast_misses_contact_gap.py`, an expected failure.
+| Option | Result |
+|---|---|
+| One bundle of three checkpoints | It uses one link. `fast` was predicted at 146 s, where two real runs took 109 and 121 s, of which 13 s were store-and-forward. |
+| Three bundles (chosen) | 124 s. Two checkpoints in one bundle had given 135 s. |
+| Three checkpoints in the search too | It changed the schedules of `sparse`, `pairwise` and `rings`. The forecasts of `sparse` moved by -7% to +22%, without a direction. The search keeps two, and its result is verified with three. |
+
+**Tests.** `tests/planning/test_gap_energy.py`, and `test_final_checkpoints_span_passes_that_are_too_short_for_them` in `test_forecast.py`.
