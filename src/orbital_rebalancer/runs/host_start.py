@@ -171,7 +171,8 @@ class HostStart:
             return
         # Hosts that were started together would otherwise depose each other.
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
-        remove_summary(self._directory)  # A backup can have one although the log is open.
+        if log.deployment.host_index == 0:  # A backup can have a summary although the log is open.
+            remove_summary(self._directory)
         records: list[Continuation | Limits] = [Limits(limits=step.limits)] if step.limits else []
         if isinstance(step, Reopen):
             records.insert(

@@ -94,7 +94,7 @@ class Launcher:
 
     def run(self) -> None:
         """Return once the job has finished, like runs.cluster_run.run_cluster."""
-        self._process.has_run_launcher = True
+        self._process.is_accepted = True
         if self._is_fresh:
             self._oracle.observe_provisioning(self._process, self._job.run_id)
             (self._process.root / TILES_FILE).write_content(True)

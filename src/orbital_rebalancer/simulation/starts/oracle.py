@@ -137,7 +137,7 @@ class Oracle:
 
     def _observe_append(self, entries: list[Entry]) -> None:
         process, record = self._site.process, entries[-1].record
-        process.appended_count += not isinstance(record, Inventories)
+        process.appended_count += 1
         self._site.record_event(f"appends {type(record).__name__} at {len(entries) - 1}")
         if isinstance(record, Genesis):
             self._begun_run_ids.add(record.run_id)
@@ -244,7 +244,7 @@ class Oracle:
         self._witness_steps[directory.member_run_id] = self._site.scheduler.step_count
         if process.exit_status == 0 and process.root.machine.index == 0:
             self._verify_result(process)
-        elif process.exit_status in (1, 2) and not process.has_run_launcher:
+        elif process.exit_status in (1, 2) and not process.is_accepted:
             self._verify_refusal(process)
 
     def _verify_result(self, process: CommandProcess) -> None:
@@ -273,6 +273,10 @@ class Oracle:
         before, after = process.initial_directory.files, process.root.directory.files
         # Tiles that no plan has touched may belong to a run that never began.
         tiles = [TILES_FILE] if JOURNAL_FILE in before else []
-        for name in SCENARIO_FILE, SUMMARY_FILE, JOURNAL_FILE, *tiles:
+        # A backup of host 0 first catches up, and so withdraws a summary of fewer entries.
+        head = before.get(SUMMARY_FILE, {}).get("head")
+        is_withdrawn = head and head.length < len(entries) and SUMMARY_FILE not in after
+        summary = [] if is_withdrawn else [SUMMARY_FILE]
+        for name in SCENARIO_FILE, JOURNAL_FILE, *tiles, *summary:
             description = f"{name} has changed, although: {process.message}"
             self._require(before.get(name) == after.get(name), "refusal", description)

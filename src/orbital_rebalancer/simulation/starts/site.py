@@ -51,11 +51,11 @@ class CommandProcess(Process):
     """The job that a `launch` names."""
     initial_directory: Directory = field(default_factory=Directory)
     start_step: int = 0
-    has_run_launcher: bool = False
+    is_accepted: bool = False
+    """Whether it has run a launcher or begun to write the results. A later error is no refusal."""
     has_missed_etcd: bool = False
     """Whether a request has timed out."""
     appended_count: int = 0
-    """Without inventories, which precede the error about a missing model."""
     exit_status: int | None = None
     """None while it runs, and after SIGKILL."""
     message: str = ""

@@ -389,6 +389,7 @@ class Substitutions:
 
     def _write_summary(self, job: Any, log: _SimulatedLog, wall_s: float) -> dict[str, Any]:
         """The summary names the head of the mirror, from which its numbers would come."""
+        self._site.process.is_accepted = True
         log.copy_from_etcd()
         *_, last_payload = log_guard.read_stored_payloads(log.directory)
         if not isinstance(decode_log_record(last_payload), Inventories):
