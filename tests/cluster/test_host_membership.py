@@ -61,7 +61,7 @@ def test_host_that_returns_with_other_settings_does_not_end_the_job(start_host):
     shutil.rmtree(launchers[2].directory)
     replacement = start_host(2, settings | {"seed": 2})
     replacement.wait(exit_status=2)
-    assert "have different settings" in replacement.read_stderr()
+    assert "seed was 1 and is 2" in replacement.read_stderr()
     assert launchers[0].wait(exit_status=4)["reached_target"]
     launchers[1].wait()
 
