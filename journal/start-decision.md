@@ -82,6 +82,13 @@ commands. It runs in about two seconds. The product found two errors that no row
   happened to hide that state, but the rule belonged in the function.
 - Host 0 restored a deleted log from a mirror that matched the record, although its position had seen a later entry.
 
+## What I got wrong
+- I assumed that the hash of the last entry identifies a log. A fact has no `previous_hash`, so an `Inventories` entry can recur
+  byte for byte. The simulator restored an older backup over a longer record. Heads are now compared by length and hash.
+- An empty host stored its files first, and its request with its next query. If it was killed between them, no host could answer it.
+- The command imported `storage/commit_log.py`, which now loads NumPy, before it had limited BLAS to one thread. A job with
+  450,000 parameters then took 67 s of user time instead of 11 s. A test for that import existed, but I had not run it.
+
 ## Costs and limits
 - A start makes more short queries to etcd, each in a child process, because every step reads the state again.
 - An extension takes two terms instead of one, which `term_count` shows.

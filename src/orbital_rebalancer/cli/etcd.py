@@ -12,7 +12,6 @@ import typer
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.cli.output import print_message, print_table
-from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 _POLL_INTERVAL_S = 0.2
 
@@ -78,6 +77,7 @@ def free_etcd_space(
     secret_file: SecretFileOption = None,
 ) -> None:
     """List the commit logs in etcd, reclaim unused space, and end a quota alarm."""
+    from orbital_rebalancer.storage.commit_log import LogUnavailableError
     from orbital_rebalancer.storage.etcd_log import free_space
     from orbital_rebalancer.storage.run_registry import ListedLog, delete_runs, list_logs
     from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
