@@ -7,7 +7,8 @@ from orbital_rebalancer.records.log import Plan
 
 
 def test_sunlight_counts_until_the_last_parcel(tmp_path):
-    settings = write_contacts(tmp_path, ["gs0,sat2,0,15,1e9", "gs0,sat2,5000,5400,1e9"])
+    rows = ["gs0,sat2,0,15,1e9", "sat2,sat3,3500,3900,1e9", "gs0,sat3,5000,5400,1e9"]
+    settings = write_contacts(tmp_path, rows, range(3))
     settings |= {"energy.eclipse_factor": 0, "energy.initial_wh": 52}
     settings |= {"training.energy_budget_wh": 4, "training.horizon_s": 4000}
     cluster = run_job(build_mesh_job(tmp_path, **settings))

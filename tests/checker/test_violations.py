@@ -41,6 +41,7 @@ CODES_TESTED_SEPARATELY = {
     "summary-mismatch",
     "restored-without-archive",
     "deleted-last-copy",
+    "unmetered-debit",
 }
 
 

@@ -151,6 +151,16 @@ def test_leader_with_standbys_stops_before_the_meter(tmp_path):
     assert_debits_are_counted(cluster)
 
 
+def test_leader_allows_for_the_retries_of_a_station_outage(tmp_path):
+    settings = write_contacts(tmp_path, ["gs0,sat0,0,9000,1e8", "gs1,sat3,0,9000,1e8"])
+    job = build_budget_job(tmp_path, 6, 2000, **settings, **{"training.model_bytes": 1e8})
+    cluster = run_job(job, [build_fault("partition", (4, 5), 15, 600)])
+    assert list_records(cluster, Lease)[-1].reason == "the leader gave it back"
+    assert count_lost_rounds(cluster) == 0
+    assert cluster.leader.committed.round_count > 8
+    assert_debits_are_counted(cluster)
+
+
 def test_leader_whose_budget_ends_between_passes_sends_enough_checkpoints(tmp_path):
     settings = write_contacts(tmp_path, ["gs0,sat0,0,5,1e9", "gs0,sat0,2000,9000,1e9"])
     cluster = run_past_round_count(build_budget_job(tmp_path, 3, 3000, **settings), [], 0)

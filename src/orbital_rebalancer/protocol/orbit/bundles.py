@@ -138,6 +138,10 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     """After a lost or overdue report, the queues get until then to deliver those in flight."""
     next_heartbeat: tuple[int, float] | None = None
     """The satellite from which the ground expects it, and the latest time for it to leave."""
+    answer_due_s: float = math.inf
+    """Under a budget, when the first heartbeat since the last notice should have an answer."""
+    unanswered_wh: float = 0.0
+    """The energy of the reports since the last notice, on their planned routes."""
 
 
 class Replication(Bundle, frozen=True, kw_only=True):

@@ -87,6 +87,7 @@ class OrbitLeader:
     def handle_notice(self, notice: Notice) -> Effects[bool]:
         replica, tenure, outbox = self._replica, self._tenure, self._outbox
         is_live = apply_notice(replica, notice)
+        outbox.spending.note_answer()
         if is_live and replica.notice.expiry_s > replica.notice.time_s:
             if notice.needs_reply and tenure.lease_return:
                 yield from outbox.answer_final_probe(tenure.lease_return)

@@ -1,6 +1,6 @@
 """What a leading satellite knows of the job's spending, so that it can aim for the budget.
 
-The estimate omits other forks, retries and undone plans. protocol/energy_meter.py counts those.
+The estimate omits other forks and undone plans. protocol/energy_meter.py counts those.
 """
 
 import math
@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.bundles import Replica
-from orbital_rebalancer.protocol.orbit.courier import Courier
+from orbital_rebalancer.protocol.orbit.courier import MAX_FAILURE_COUNT, Courier
 from orbital_rebalancer.records.lease_rules import FINAL_REPORT_COUNT, MESSAGE_BUDGET_SHARE
 
 if TYPE_CHECKING:
@@ -30,7 +30,19 @@ class SpendingEstimate:
     def spent_wh(self) -> float:
         """The chain's spent_wh, with what no commit has counted. The chain has no open plan."""
         replica = self._replica
-        return replica.state.spent_wh + replica.notice.uplink_wh + self._tenure.bundle_energy_wh
+        known_wh = replica.state.spent_wh + replica.notice.uplink_wh + self._tenure.bundle_energy_wh
+        return known_wh + self._estimate_retries_wh()
+
+    def _estimate_retries_wh(self) -> float:
+        """While the ground does not answer, relays may be trying each report on other routes."""
+        downlink = self._tenure.downlink
+        is_overdue = self._courier.time_s > downlink.answer_due_s
+        return MAX_FAILURE_COUNT * downlink.unanswered_wh if is_overdue else 0.0
+
+    def note_answer(self) -> None:
+        """A notice has arrived. The retries of the silence before it stay counted."""
+        self._tenure.bundle_energy_wh += self._estimate_retries_wh()
+        self._tenure.downlink.answer_due_s, self._tenure.downlink.unanswered_wh = math.inf, 0.0
 
     def estimate_reserve_wh(self) -> float:
         """Return what to leave for final reports, small bundles and one epoch of the standbys."""

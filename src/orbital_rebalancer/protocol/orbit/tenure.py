@@ -117,7 +117,11 @@ class LeaderOutbox:
         self._tenure.downlink.next_heartbeat = leader, send_s
         arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, send_s)
         heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
-        yield from self._send_bundle(self._ground, heartbeat)
+        arrival_s = yield from self._send_bundle(self._ground, heartbeat)
+        downlink = self._tenure.downlink
+        if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
+            answer_s = yield from self._courier.predict_arrival_s(self._ground, leader, arrival_s)
+            downlink.answer_due_s = answer_s + compute_heartbeat_interval_s(answer_s)
 
     def confirm_stop(self) -> Effects[None]:
         """Send the last bundle of this fork."""
@@ -254,6 +258,7 @@ class LeaderOutbox:
         downlink = self._tenure.downlink
         self._post_bundle(self._ground, report, routing)
         downlink.in_flight.append((report.head_hash, routing.arrival_s))
+        downlink.unanswered_wh += routing.energy_wh
         if downlink.has_lost_report:
             downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
         if report.tensors:
