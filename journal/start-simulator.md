@@ -45,6 +45,9 @@ My first fix of the stale summary also removed that of another host whose `--set
 - It required a refused command to keep tiles that no plan had touched. They may belong to a run that never began.
 - It required an outdated backup of host 0 to keep its summary when `--set` was refused. The backup must catch up before it can validate
   the limits, and that summary is wrong by then. The manual now says so. A current summary must still stay.
+- Its user resumed a directory of another launch that had never begun, with other limits, and expected no exit 2. It now empties that directory.
+- It required an empty directory after a refusal even if two jobs of one host were launched under one name at the same moment, which the manual
+  forbids. The loser is refused and appends nothing, but keeps its `scenario.toml`. That case is now exempt, and the product is unchanged.
 
 ## Uniform actions were too weak
 With the first weights, the seeded bug of the hash comparison survived 181 seeds, and still 188 when only backups, restorations and

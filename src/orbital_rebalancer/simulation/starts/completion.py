@@ -68,7 +68,12 @@ class Completion:
 
     def _finish_job(self, command: Command) -> bool:
         """Return whether every host has exited as documented, with the result on host 0."""
+        other_launches = self._list_other_launches()
         processes = self._run_commands(command)
+        if any(processes[root.machine.index].exit_status == 2 for root in other_launches):
+            for root in other_launches:  # The hosts of a new job must have equal settings.
+                self._empty_directory(root)
+            processes = self._run_commands(command)
         if processes[0].command.kind == "launch" and "resulting model" in processes[0].message:
             processes = self._run_commands(command)  # Only `resume` fetches models.
         entries = self._oracle.read_entries(processes[0].root.directory)
@@ -89,6 +94,16 @@ class Completion:
             self._oracle.report_violation("completion", f"the log is open after {command}")
             return False
         return True
+
+    def _list_other_launches(self) -> list[MemoryPath]:
+        """Return the directories of a launch that has other limits, and no log to adopt."""
+        scenarios = None, self._user.scenario
+        return [
+            root
+            for root in self._user.roots
+            if not (_has_job_files(root) or self._oracle.stored_log_ids)
+            if (root / SCENARIO_FILE).read_content() not in scenarios
+        ]
 
     def _has_own_history(self, root: MemoryPath) -> bool:
         """A moved directory of one host does not follow its original's log."""

@@ -265,12 +265,19 @@ class Oracle:
             is_applied = any(command.limits.items() <= value.items() for value in values)
             self._require(is_applied, "summary", f"{command} succeeds without its limits")
 
+    def _has_concurrent_launch(self, process: CommandProcess) -> bool:
+        """Whether the same host has begun a run in another directory since process started."""
+        genesis_steps = (entry.step for entry in self.read_entries(process.root.directory)[:1])
+        return len(self._site.machines) == 1 and max(genesis_steps, default=0) > process.start_step
+
     def _verify_refusal(self, process: CommandProcess) -> None:
         self._require(not process.appended_count, "refusal", "a refused command has appended")
         entries = self.read_entries(process.root.directory)
         if any(isinstance(e.record, Limits) and e.step > process.start_step for e in entries):
             return  # The command was valid until another one changed the limits.
         before, after = process.initial_directory.files, process.root.directory.files
+        if SCENARIO_FILE not in before and self._has_concurrent_launch(process):
+            return  # The manual requires a name that is unique among concurrent runs.
         # Tiles that no plan has touched may belong to a run that never began.
         tiles = [TILES_FILE] if JOURNAL_FILE in before else []
         # A backup of host 0 first catches up, and so withdraws a summary of fewer entries.
