@@ -38,7 +38,7 @@ from orbital_rebalancer.runs.job_setup import build_fingerprint, draft_job
 from orbital_rebalancer.runs.outputs import require_empty_directory
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S
 from orbital_rebalancer.runs.stored_inputs import (
-    require_same_settings,
+    list_other_settings,
 )
 from orbital_rebalancer.runtime.cluster import call_in_child, query_fingerprint
 from orbital_rebalancer.runtime.topology import list_peer_routes
@@ -140,6 +140,14 @@ def fetch_started_job(
         return _fetch_from_peers(scenario, directory, options, secret, genesis.job_id, timeout_s)
 
 
+def _require_settings_of_job(scenario: Scenario, manifest: Manifest) -> None:
+    if changes := list_other_settings(scenario, manifest):
+        raise InputError(
+            f"this host and the running job have different settings: {'; '.join(changes)}. "
+            "Make them equal, and start this launcher again."
+        )
+
+
 def _fetch_from_peers(
     scenario: Scenario,
     directory: RunDirectory,
@@ -151,7 +159,7 @@ def _fetch_from_peers(
     if len(options.hosts) <= 1:
         return False
     deadline_s = time.monotonic() + timeout_s
-    validate_manifest = partial(require_same_settings, scenario, directory)
+    validate_manifest = partial(_require_settings_of_job, scenario)
     log_id = read_identity(directory).log_id if has_run(directory) else ""
     with open_deployment(scenario, options, secret, log_id) as deployment:
 

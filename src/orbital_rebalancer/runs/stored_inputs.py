@@ -79,9 +79,14 @@ def refuse_changes(directory: RunDirectory, changes: list[str]) -> None:
         )
 
 
-def require_same_settings(scenario: Scenario, directory: RunDirectory, manifest: Manifest) -> None:
+def list_other_settings(scenario: Scenario, manifest: Manifest) -> list[str]:
+    """Describe each fixed key in which scenario differs from the stored job."""
     current = describe_fixed_settings(adopt_stored_split(scenario, manifest))
-    refuse_changes(directory, list(list_changed_settings(manifest.settings, current)))
+    return list(list_changed_settings(manifest.settings, current))
+
+
+def require_same_settings(scenario: Scenario, directory: RunDirectory, manifest: Manifest) -> None:
+    refuse_changes(directory, list_other_settings(scenario, manifest))
 
 
 def _build_world(scenario: Scenario, store: FileStore, manifest: Manifest) -> World:
