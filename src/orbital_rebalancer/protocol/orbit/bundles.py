@@ -59,6 +59,8 @@ class Notice(Bundle, frozen=True, kw_only=True):
     """Until then an overdue report is not lost, since fragments are still arriving."""
     uplink_wh: float = 0.0
     """What the Grant and the notices of this lease cost on their way, including this one."""
+    answer_wh: float = 0.0
+    """The part of uplink_wh for routine answers. They end at MESSAGE_BUDGET_SHARE."""
 
 
 class Grant(Bundle, frozen=True, kw_only=True):

@@ -72,9 +72,8 @@ class LeaseState(msgspec.Struct):
     doubtful_relays: tuple[int, ...] = ()
     """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
     uplink_wh: float = 0.0
-    """See Notice."""
     answer_wh: float = 0.0
-    """The part of uplink_wh for answers to routine heartbeats."""
+    """See Notice."""
     probe_deadline_s: float = math.inf
     """Until then, a probe that would exceed the budget waits for a cheaper route."""
     evaluations: list[tuple[float, str, tuple[int, ...]]] = []
@@ -456,7 +455,7 @@ class LeaseManager:
         """Count the energy of routing as spent, and return notice with the lease's new total."""
         self._unlogged_wh += routing.energy_wh
         self._state.uplink_wh += routing.energy_wh
-        return replace(notice, uplink_wh=self._state.uplink_wh)
+        return replace(notice, uplink_wh=self._state.uplink_wh, answer_wh=self._state.answer_wh)
 
     def _can_afford(self, routing: Routing) -> bool:
         """Whether the budget covers routing, as far as the ground knows the spending."""

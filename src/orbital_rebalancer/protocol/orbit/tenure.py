@@ -27,6 +27,7 @@ from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
+    MESSAGE_BUDGET_SHARE,
 )
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -120,8 +121,18 @@ class LeaderOutbox:
         arrival_s = yield from self._send_bundle(self._ground, heartbeat)
         downlink = self._tenure.downlink
         if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
-            answer_s = yield from self._courier.predict_arrival_s(self._ground, leader, arrival_s)
-            downlink.answer_due_s = answer_s + compute_heartbeat_interval_s(answer_s)
+            downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
+
+    def _predict_answer_due_s(self, leader: int, heartbeat_s: float) -> Effects[float]:
+        """Return infinity if the ground omits the answer, so that its silence says nothing."""
+        notice = self._replica.notice
+        request = self._courier.build_request(leader, notice)
+        routing = yield from self._courier.route_request(
+            replace(request, source=self._ground, ready_s=heartbeat_s)
+        )
+        if notice.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self.spending.budget_wh:
+            return math.inf
+        return routing.arrival_s + compute_heartbeat_interval_s(routing.arrival_s)
 
     def confirm_stop(self) -> Effects[None]:
         """Send the last bundle of this fork."""
