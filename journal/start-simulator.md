@@ -54,6 +54,11 @@ With the first weights, the seeded bug of the hash comparison survived 181 seeds
 `--set` were drawn. It needs a finished job, a backup, a valid extension, its end and a restoration, in that order. One compound action
 now does that, and the second seed finds the bug. Adding it also revealed the stale summary.
 
+## Result
+Of the seeds 8,000,000 to 8,009,999, 9,998 passed in 583 s on two cores of a busy machine. The other two are the last two cases of a
+wrong oracle above. They pass since those corrections, which change no seed that had passed. Of the first 7,000 seeds, 6,530 finished and
+were extended, and 470 had lost their log in a way that the manual calls final.
+
 ## Limits
 The launcher, the histories and the model files are models. Gauges, stored inputs, earlier formats and other machines are absent.
 A file write is atomic and durable, so no seed tests a missing sync.
