@@ -62,3 +62,9 @@ were extended, and 470 had lost their log in a way that the manual calls final.
 ## Limits
 The launcher, the histories and the model files are models. Gauges, stored inputs, earlier formats and other machines are absent.
 A file write is atomic and durable, so no seed tests a missing sync.
+
+## Logs of equal length
+
+Length and hash still did not separate two finished logs that had diverged, if both had the same length and equal
+inventories. No seed reached that. An `Inventories` entry now holds the hash of the entry before it, so it
+depends on the whole chain. Comparing hashes alone is then no bug, and the seeded bug compares only the outcomes.

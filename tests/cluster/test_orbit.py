@@ -126,7 +126,7 @@ def test_resume_while_relays_are_paused_gives_the_same_result(
 
 
 def test_returning_host_learns_a_fault_that_was_aimed_at_a_role(start_host, tmp_path):
-    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", ["80,pause,standbys,5000"])
+    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", ["20,pause,standbys,5000"])
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].advance_to_epoch(1)
     launchers[2].stop(signal.SIGKILL)

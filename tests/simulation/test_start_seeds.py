@@ -51,9 +51,9 @@ def select_actions(patch, *names):
     patch.setattr(actions, "FORKING_ACTION_WEIGHTS", dict.fromkeys(names, 1.0))
 
 
-def compare_only_hashes(patch):
+def compare_only_outcomes(patch):
     select_actions(patch, "roll_back_progress")
-    patch.setattr(LogHead, "has_same_end", lambda self, other: self.head_hash == other.head_hash)
+    patch.setattr(LogHead, "has_same_end", lambda self, other: self.outcome == other.outcome)
 
 
 def join_under_stored_limits(patch):
@@ -120,7 +120,7 @@ def never_restore_log(patch):
 @pytest.mark.parametrize(
     ("apply_bug", "expected_text"),
     [
-        (compare_only_hashes, "rollback: a log of"),
+        (compare_only_outcomes, "rollback: a log of"),
         (join_under_stored_limits, "limits: satellites run under"),
         (accept_lower_horizon, "limits: the horizon of"),
         (accept_spent_budget, "is below the charged"),

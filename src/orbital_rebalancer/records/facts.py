@@ -69,6 +69,8 @@ class Inventories(Fact, frozen=True, kw_only=True, tag="inventories"):
     """Those that no leader has logged."""
     refusals: tuple[Refusal, ...] = ()
     """What satellites did not debit of plans on which no leader received their report."""
+    preceding_hash: bytes = b""
+    """Of the log's entry before this one, so that the last entry identifies a finished log."""
 
 
 ChargedLoad = tuple[int, float, float, float]

@@ -25,7 +25,7 @@ from orbital_rebalancer.records.history import (
     Elected,
 )
 from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
-from orbital_rebalancer.records.log_head import LogHead
+from orbital_rebalancer.records.log_head import LogHead, hash_payload
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.host_directory import remove_summary
@@ -289,8 +289,10 @@ class StoppedLog:
                 term, length = log.get_leadership().term, log.get_length()
                 if not has_job_finished(log):
                     raise self._build_leader_error()
+                preceding_hash = hash_payload(log.read_entry(length - 1).payload)
+                record = replace(inventories, preceding_hash=preceding_hash)
                 with contextlib.suppress(FencedError):  # A late standby has acquired a term.
-                    return log.append(term, length, encode(inventories))
+                    return log.append(term, length, encode(record))
 
         self.write_log(append_entry)
 
