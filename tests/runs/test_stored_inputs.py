@@ -44,14 +44,20 @@ policy = "table:moves.csv"
 schedule = "faults.csv"
 """
 ENTRY = f"""
-import json, os, pathlib, numpy as np, safetensors.numpy
+import glob, json, os, pathlib, pkgutil, numpy as np, safetensors.numpy
 import orbital_rebalancer
 
 ROOT = pathlib.Path(__file__).parent
 if marker_path := os.environ.get("IMPORT_MARKER"):
     open(marker_path, "w").close()
 assert (ROOT / "settings.json").is_file()
-assert sorted(path.name for path in (ROOT / "assets").glob("[!.]*")) == ["a.txt", "b.safetensors"]
+asset_paths = [ROOT / "assets/a.txt", ROOT / "assets/b.safetensors"]
+assert sorted((ROOT / "assets").glob("[!.]*")) == asset_paths
+assert list((ROOT / "assets").glob("a.txt")) == asset_paths[:1]
+assert set((ROOT / "assets").iterdir()) >= set(asset_paths)
+assert set(map(pathlib.Path, os.scandir(ROOT / "assets"))) >= set(asset_paths)
+assert glob.glob(str(asset_paths[0])) and os.access(asset_paths[0], os.R_OK)
+assert pkgutil.get_data(__name__, "assets/a.txt") == b"3"
 assert np.loadtxt(ROOT / "assets/a.txt") == 3
 assert safetensors.numpy.load_file(ROOT / "assets/b.safetensors")["value"] == 4
 stored_path = orbital_rebalancer.get_input_path(ROOT / "assets/a.txt")

@@ -4,6 +4,7 @@ The code keeps using the original paths, so `__file__` and tracebacks are as at 
 """
 
 import builtins
+import glob
 import importlib.util
 import io
 import linecache
@@ -37,6 +38,7 @@ from orbital_rebalancer.jobs.executions import (
 from orbital_rebalancer.jobs.manifest import UserCodeRecord
 from orbital_rebalancer.jobs.store import FileStore, hash_content
 from orbital_rebalancer.jobs.stored_code import StoredCode
+from orbital_rebalancer.jobs.stored_listing import StoredListing
 from orbital_rebalancer.runtime.children import abort_process
 
 _SAFETENSORS_MODULES = (safetensors.__name__, "safetensors.numpy", "safetensors.torch")
@@ -82,9 +84,8 @@ def _replace_attribute(stack: ExitStack, owner: object, name: str, value: object
     setattr(owner, name, value)
 
 
-def _redirect_reader(stack: ExitStack, code: StoredCode, owner: object, name: str) -> None:
+def _wrap_reader(code: StoredCode, function: Callable[..., Any]) -> Callable[..., Any]:
     """Wrap a function that only reads the path in its first argument."""
-    function = getattr(owner, name)
 
     @wraps(function, updated=())
     def call_function(*arguments: Any, **options: Any) -> Any:
@@ -92,7 +93,11 @@ def _redirect_reader(stack: ExitStack, code: StoredCode, owner: object, name: st
             arguments = (code.redirect_path(arguments[0]), *arguments[1:])
         return function(*arguments, **options)
 
-    _replace_attribute(stack, owner, name, call_function)
+    return call_function
+
+
+def _redirect_reader(stack: ExitStack, code: StoredCode, owner: object, name: str) -> None:
+    _replace_attribute(stack, owner, name, _wrap_reader(code, getattr(owner, name)))
 
 
 def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
@@ -122,12 +127,38 @@ def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
 
 
 def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
-    """Cover the directory listings, and the readers of NumPy and safetensors that bypass open."""
-    for name in ("stat", "listdir", "scandir"):
+    """Cover existence tests, directory listings, and the readers that bypass open."""
+    scan_original, get_original_data = os.scandir, SourceFileLoader.get_data
+
+    @wraps(scan_original)
+    def scan_directory(path: Any = None) -> Any:
+        link = code.redirect_path(path)
+        return scan_original(path) if link is path else StoredListing(scan_original(link), path)
+
+    def get_data(loader: SourceFileLoader, path: str) -> bytes:  # for pkgutil.get_data
+        return get_original_data(loader, code.redirect_path(path))
+
+    _replace_attribute(stack, os, "scandir", scan_directory)
+    _replace_attribute(stack, SourceFileLoader, "get_data", get_data)
+    for name in ("stat", "access", "listdir"):
         _redirect_reader(stack, code, os, name)
+    # os.lstat stays as it is, because redirect_path calls it through os.path.realpath.
+    _redirect_reader(stack, code, os.path, "lexists")
+    _hook_pathlib_glob(stack, code)
     _redirect_reader(stack, code, numpy.lib._datasource, "open")
     for name in filter(sys.modules.__contains__, _SAFETENSORS_MODULES):
         _redirect_reader(stack, code, sys.modules[name], "safe_open")
+
+
+def _hook_pathlib_glob(stack: ExitStack, code: StoredCode) -> None:
+    """From Python 3.13, Path.glob calls functions of os that a class bound during its import."""
+    if sys.version_info >= (3, 13):
+        globber = vars(glob)["_StringGlobber"]
+        for name in vars(globber).keys() & {"lstat", "lexists"}:
+            function = _wrap_reader(code, getattr(globber, name))
+            _replace_attribute(stack, globber, name, staticmethod(function))
+        if sys.version_info < (3, 14):
+            _replace_attribute(stack, globber, "scandir", staticmethod(os.scandir))
 
 
 def _compile_module(code: StoredCode, path: str) -> CodeType | None:
