@@ -10,6 +10,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.images import crop_center_tiles
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.tiles import (
     compute_checksums,
@@ -30,6 +31,8 @@ class TileArchive:
     Class c owns the ids [class_offsets[c], class_offsets[c + 1]), satellite 0's first. The image
     and the transform are independent draws from a hash of (seed, id), so any id range of a class
     is an unbiased sample (with data.plane_images, of its first owner's plane).
+
+    With a manifest, a tile is instead the center of the image that Dataset.tile_images names.
     """
 
     def __init__(
@@ -39,13 +42,15 @@ class TileArchive:
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
         self.class_offsets = compute_class_offsets(self.label_counts)
         self._images = dataset.training_images
+        self._tile_images = dataset.tile_images
         self._salt = compute_splitmix64(np.array([scenario.seed], np.uint64))
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
         self._block_offsets = np.concatenate([[0], self.label_counts.T.cumsum()])
         planes = np.zeros(len(label_counts), np.int64)
-        if scenario.data.plane_images:
+        if scenario.data.plane_images and dataset.tile_images is None:
             planes = np.unique(world.plane_indices, return_inverse=True)[1]
-        self._first_images, self._image_counts = _partition_images(dataset, planes)
+        if dataset.tile_images is None:
+            self._first_images, self._image_counts = _partition_images(dataset, planes)
         self._transforms = _build_transforms(
             self.spec, self._images.shape[1], scenario.data.has_orientation
         )
@@ -72,21 +77,28 @@ class TileArchive:
             yield self._render_ids(tile_ids[start : start + chunk_length])
 
     def _render_ids(self, tile_ids: IntArray) -> ByteArray:
+        records = np.empty((len(tile_ids), self.spec.record_byte_count), np.uint8)
+        if self._tile_images is None:
+            self._write_random_crops(tile_ids, records)
+        else:
+            images = self._images[self._tile_images[tile_ids]]
+            records[:, : self.spec.pixel_byte_count] = crop_center_tiles(images, self.spec)
+        get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
+        return records
+
+    def _write_random_crops(self, tile_ids: IntArray, records: ByteArray) -> None:
         blocks = np.searchsorted(self._block_offsets, tile_ids, side="right") - 1
         draws = (compute_splitmix64(tile_ids.astype(np.uint64) + self._salt) >> 1).astype(np.int64)
         draws, transform_indices = np.divmod(draws, len(self._transforms))
         image_indices = self._first_images[blocks] + draws % self._image_counts[blocks]
 
         images = self._images.reshape(len(self._images), -1)
-        records = np.empty((len(tile_ids), self.spec.record_byte_count), np.uint8)
         order = np.argsort(transform_indices.astype(np.int32))
         used_indices, starts = np.unique(transform_indices[order], return_index=True)
         for transform_index, rows in zip(used_indices, np.split(order, starts)[1:], strict=True):
             offset, layout = self._transforms[transform_index]
             pixels = images.take(image_indices[rows], axis=0).take(layout + offset, axis=1)
             records[rows, : self.spec.pixel_byte_count] = pixels
-        get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
-        return records
 
 
 def _partition_images(dataset: Dataset, planes: IntArray) -> tuple[IntArray, IntArray]:

@@ -3,12 +3,13 @@
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
@@ -22,6 +23,7 @@ from orbital_rebalancer.base.legacy_readers import (
 from orbital_rebalancer.base.system_limits import list_address_space_limits, list_memory_limits
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
+from orbital_rebalancer.datasets.image_manifest import ImageManifest, read_image_manifest
 from orbital_rebalancer.datasets.images import (
     LoadedImage,
     choose_bands,
@@ -36,7 +38,7 @@ from orbital_rebalancer.datasets.images import (
 )
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
-from orbital_rebalancer.datasets.sources import list_directory, open_source
+from orbital_rebalancer.datasets.sources import list_directory, open_manifest_source, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import (
     IMAGE_ID_SEED,
@@ -44,6 +46,7 @@ from orbital_rebalancer.datasets.splits import (
     build_split_record,
     hash_images,
     hash_sources,
+    keep_manifest_split,
     split_images,
 )
 from orbital_rebalancer.datasets.units import (
@@ -90,6 +93,12 @@ class Dataset:
     """The ids of the validation and test images, as little-endian uint64."""
     image_ids: bytes
     """The ids of all images, in the same form."""
+    manifest_rows: tuple[ImageManifest, IntArray] | None = None
+    """The manifest and the row of each training image, until place_tiles has used them."""
+    tile_images: IntArray | None = None
+    """With a manifest, the training image of each tile id. Otherwise a tile is a random crop."""
+    test_regions: NDArray[np.str_] | None = None
+    """The region of each test tile, or "". None if the manifest has no regions."""
 
 
 class _StoredDataset(msgspec.Struct):
@@ -108,6 +117,9 @@ class _CacheRecord(msgspec.Struct):
     image_ids: bytes
     unit_error: str
     """Refuses a new run. A started run uses the same cache entry."""
+    training_rows: bytes = b""
+    test_rows: bytes = b""
+    """With a manifest, each image's row index as little-endian int64."""
 
 
 def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> Dataset:
@@ -115,7 +127,13 @@ def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> 
 
     initial_ranges is passed to split_images.
     """
+    manifest = _read_manifest(scenario.data)
     key = _compute_cache_key(scenario.data, initial_ranges)
+    if manifest is not None:  # The placement and the regions are not cached.
+        splits = None if manifest.splits is None else manifest.splits.tobytes()
+        key = xxh3_128_hexdigest(
+            msgspec.msgpack.encode((key, manifest.paths, manifest.labels, splits))
+        )
     if is_resuming():  # It skips checks, so a new run must not get an entry that it builds.
         with lock_entry(key) as entry:
             if not (entry / _CACHE_FILE).exists():
@@ -126,11 +144,15 @@ def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> 
             # Mapped pages, unlike allocated ones, add nothing to the cost of a fork.
             content = np.memmap(path, mode="r").data
             if content[:_DIGEST_BYTES] == xxh3_128_digest(content[_DIGEST_BYTES:]):
-                return _decode_dataset(content[_DIGEST_BYTES:])
-        payload = _build_cache_record(scenario.data, initial_ranges)
+                return _decode_dataset(content[_DIGEST_BYTES:], manifest)
+        payload = _build_cache_record(scenario.data, manifest, initial_ranges)
         reserve_space(entry, len(payload))
         publish_file(path, (xxh3_128_digest(payload), payload))
-    return _decode_dataset(memoryview(payload))
+    return _decode_dataset(memoryview(payload), manifest)
+
+
+def _read_manifest(data: DataSettings) -> ImageManifest | None:
+    return read_image_manifest(data.manifest) if data.manifest else None
 
 
 def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> str:
@@ -150,7 +172,7 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
     return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 
 
-def _decode_dataset(payload: memoryview) -> Dataset:
+def _decode_dataset(payload: memoryview, manifest: ImageManifest | None) -> Dataset:
     record = msgspec.msgpack.decode(payload, type=_CacheRecord)
     if record.unit_error and not is_resuming():
         raise InputError(record.unit_error)
@@ -166,7 +188,7 @@ def _decode_dataset(payload: memoryview) -> Dataset:
     )
     images = training.tiles.reshape(-1, size, size, spec.band_count)
     fingerprint = xxh3_128_hexdigest(memoryview(record.content))
-    return Dataset(
+    dataset = Dataset(
         spec,
         images,
         training.labels,
@@ -178,13 +200,31 @@ def _decode_dataset(payload: memoryview) -> Dataset:
         record.held_out_ids,
         record.image_ids,
     )
-
-
-def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> bytes:
-    images, labels, class_names, bands, notices, hashes, image_ids, scaling, band_count, error = (
-        _generate_source(data) if data.source == "synthetic" else _read_source(data)
+    if manifest is None:
+        return dataset
+    test_regions = None
+    if manifest.regions is not None:
+        test_rows = np.frombuffer(record.test_rows, "<i8").tolist()
+        test_regions = np.array([manifest.regions[row] for row in test_rows], np.str_)
+    return replace(
+        dataset,
+        notices=manifest.notices + dataset.notices,
+        manifest_rows=(manifest, np.frombuffer(record.training_rows, "<i8")),
+        test_regions=test_regions,
     )
-    split = split_images(hashes, labels, class_names, initial_ranges)
+
+
+def _build_cache_record(
+    data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
+) -> bytes:
+    images, labels, class_names, bands, notices, hashes, image_ids, scaling, band_count, error = (
+        _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
+    )
+    ids = np.array(image_ids, "<u8")
+    if manifest is not None and manifest.splits is not None:
+        split = keep_manifest_split(manifest, manifest.splits, ids, labels, class_names)
+    else:
+        split = split_images(hashes, labels, class_names, initial_ranges)
     source_ranges, unit = None, {}
     if images.dtype != np.uint8:
         percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
@@ -207,11 +247,13 @@ def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     unit_error = error.encode(errors="replace").decode()
-    ids = np.array(image_ids, "<u8")
     split_record = build_split_record(data, split, ids)
     held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
     encoded = msgspec.Raw(msgspec.msgpack.encode(content))
     record = _CacheRecord(encoded, notices, split_record, held_out_ids, ids.tobytes(), unit_error)
+    if manifest is not None:
+        record.training_rows = split.training.astype("<i8").tobytes()
+        record.test_rows = split.test.astype("<i8").tobytes()
     return msgspec.msgpack.encode(record)
 
 
@@ -220,7 +262,8 @@ def find_split_seeds(data: DataSettings, spec: TileSpec, seeds: Iterable[int]) -
 
     data has the default tiles or split_by_tile, so the split follows the hashes of its own images.
     """
-    source = _generate_source(data) if data.source == "synthetic" else _read_source(data)
+    manifest = _read_manifest(data)
+    source = _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
     is_8_bit = source.images.dtype == np.uint8
     if is_8_bit != (spec.source_ranges is None) or source.images.shape[3] != spec.band_count:
         return
@@ -270,17 +313,25 @@ def _generate_source(data: DataSettings) -> _Source:
     return _Source(selected, labels, synthetic.CLASS_NAMES, data.bands, (), hashes, image_ids)
 
 
-def _read_source(data: DataSettings) -> _Source:
+def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
     size = get_image_size(data.tile_size)
-    with open_source(Path(data.source), data.class_depth) as listing:
+    source = Path(data.source)
+    with (
+        open_manifest_source(source, manifest)
+        if manifest
+        else open_source(source, data.class_depth)
+    ) as listing:
         notices = list(listing.notices)
-        _list_classes(data.source, listing.labels, notices)  # Refuse before decoding.
+        _list_classes(data, listing.labels, notices)  # Refuse before decoding.
         bands = data.bands or choose_bands(listing.readers, notices)
         first_image_bytes = size * size
         with suppress(InputError):  # reported with the other unreadable images below
             first_image_bytes = load_images(listing.readers[:1], size, bands)[0].pixels.nbytes
         _check_memory(first_image_bytes * len(listing.readers))
         images = load_images(listing.readers, size, bands)
+        for row, image in enumerate(images):
+            if manifest and image.missing_share == 1:
+                manifest.reject_row(row, "every pixel of the image is no-data. Remove the row.")
         hashes = image_ids = None
         if (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
             pairs = zip(listing.readers, images, strict=True)
@@ -292,7 +343,7 @@ def _read_source(data: DataSettings) -> _Source:
     label_names = [name for name, image in labelled if image.missing_share < 1]
     images = [image for image in images if image.missing_share < 1]
     require_common_scale(images)
-    class_names = _list_classes(data.source, label_names, notices)
+    class_names = _list_classes(data, label_names, notices)
     band_count: int | msgspec.UnsetType = msgspec.UNSET
     if bands is not None and not is_legacy_reading():
         band_count = images[0].source_band_count
@@ -323,13 +374,13 @@ def _read_source(data: DataSettings) -> _Source:
     )
 
 
-def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:
+def _list_classes(data: DataSettings, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:
     # Numeric names sort by value, so that label 10 follows label 9.
     names = sorted(set(labels), key=lambda name: (len(name) if name.isdecimal() else 0, name))
     if not 2 <= len(names) <= MAX_CLASS_COUNT:
         cause = (
-            f"{source}: found {len(names)} classes with images; expected 2 to "
-            f"{MAX_CLASS_COUNT}, laid out as CLASS/IMAGE"
+            f"{data.manifest or data.source}: found {len(names)} classes with images; expected 2 "
+            f"to {MAX_CLASS_COUNT}, {'in label' if data.manifest else 'laid out as CLASS/IMAGE'}"
         )
         raise InputError("\n  ".join([cause, *notices]))
     return tuple(names)

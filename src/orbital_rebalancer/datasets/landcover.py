@@ -10,6 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.image_manifest import has_placement_columns, list_manifest_columns
 from orbital_rebalancer.datasets.sources import list_unused_array_notices, read_npz
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import DataSettings
@@ -44,6 +45,8 @@ DEFAULT_MAPPING: Mapping[str, str | _Weights] = {
 def list_landcover_notices(data: DataSettings) -> list[str]:
     """Name the unused arrays of data.landcover, if the label counts were derived from it."""
     if data.skew != "ground_track" or data.label_counts is not None or data.landcover is None:
+        return []
+    if data.manifest and has_placement_columns(list_manifest_columns(data.manifest)):
         return []
     return list_unused_array_notices(Path(data.landcover), ARRAY_NAMES)
 

@@ -31,7 +31,34 @@ def build_label_counts(scenario: Scenario, class_names: Sequence[str], world: Wo
         rng = np.random.default_rng([scenario.seed, _RANDOM_PURPOSE])
         mixes = _draw_mixes(data, class_names, world, rng)
         counts = _round_mixes(mixes, data.tiles_per_satellite, rng)
-    origin = data.label_counts or "data.tiles_per_satellite"
+    require_storable_counts(counts, data.label_counts or "data.tiles_per_satellite", data, world)
+    return counts
+
+
+def divide_classes(
+    scenario: Scenario, class_names: Sequence[str], class_sizes: IntArray, world: World
+) -> IntArray:
+    """Return int64[satellite, class] with the column sums class_sizes.
+
+    A class is divided in proportion to data.label_counts or data.skew, or evenly if it has no
+    share there.
+    """
+    data, rng = scenario.data, np.random.default_rng([scenario.seed, _RANDOM_PURPOSE])
+    if data.label_counts is not None:
+        names = world.node_names[: world.satellite_count]
+        weights = _read_label_counts(data.label_counts, names, class_names).astype(np.float64)
+    else:
+        weights = _draw_mixes(data, class_names, world, rng)
+    weights = np.where(weights.any(axis=0), weights, 1.0)
+    shares = (weights / weights.sum(axis=0)).T[:, np.newaxis]
+    columns = [_round_mixes(row, size, rng) for row, size in zip(shares, class_sizes, strict=True)]
+    return np.ascontiguousarray(np.concatenate(columns).T)
+
+
+def require_storable_counts(
+    counts: IntArray, origin: str, data: DataSettings, world: World
+) -> None:
+    """Raise InputError, which names origin, if the tiles exceed a store or the range of ids."""
     totals = counts.sum(axis=1, dtype=np.float64)
     if not 0 < totals.sum() <= MAX_TILE_COUNT:
         raise InputError(
@@ -40,11 +67,10 @@ def build_label_counts(scenario: Scenario, class_names: Sequence[str], world: Wo
     if len(overfull := np.flatnonzero(totals * data.tile_bytes > world.storage_bytes)):
         index = overfull[0]
         raise InputError(
-            f"{origin}: {satellite_names[index]} holds {totals[index]:,.0f} tiles of "
+            f"{origin}: {world.node_names[index]} holds {totals[index]:,.0f} tiles of "
             f"data.tile_bytes = {data.tile_bytes:g}, above its "
             f"storage_bytes = {world.storage_bytes[index]:g}"
         )
-    return counts
 
 
 def _read_label_counts(

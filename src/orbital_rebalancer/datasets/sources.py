@@ -15,6 +15,7 @@ import numpy as np
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
+from orbital_rebalancer.datasets.image_manifest import ImageManifest
 from orbital_rebalancer.datasets.images import ImageReader
 from orbital_rebalancer.datasets.layout import find_classes, summarize_names
 from orbital_rebalancer.datasets.source_image import (
@@ -90,11 +91,35 @@ def _check_file_count(source: Path, file_count: int) -> None:
 @contextmanager
 def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]:
     """List a source's images. The readers work, in forked processes too, until the block exits."""
-    if source.is_dir():
-        names = list_directory(source)
-        yield _label_entries(source, names, class_depth, lambda name: read_image(source / name))
-    elif source.suffix.lower() == ".npz":
+    if source.suffix.lower() == ".npz" and not source.is_dir():
         yield _list_npz(source)
+    else:
+        with _open_entries(source) as (names, read_entry):
+            yield _label_entries(source, names, class_depth, read_entry)
+
+
+@contextmanager
+def open_manifest_source(source: Path, manifest: ImageManifest) -> Iterator[ImageListing]:
+    """Like open_source, but list one image for each row of manifest."""
+    with _open_entries(source) as (names, read_entry):
+        visible_names, readers = set(names), []
+        for row, path in enumerate(manifest.paths):
+            if path not in visible_names:
+                manifest.reject_row(
+                    row,
+                    f"path = {path!r}: no such file in data.source = {source}. Expected a "
+                    "relative path to a file inside it that is not hidden.",
+                )
+            name = f"{manifest.describe_row(row)} ({path})"
+            readers.append(ImageReader(name, partial(read_entry, path)))
+        yield ImageListing(readers, manifest.labels)
+
+
+@contextmanager
+def _open_entries(source: Path) -> Iterator[tuple[list[str], Callable[[str], SourceImage]]]:
+    """Yield the sorted visible names in a directory or zip, and the function that decodes one."""
+    if source.is_dir():
+        yield list_directory(source), lambda name: read_image(source / name)
     else:
         with _open_zip(source, MAX_UNPACKED_ZIP_BYTES) as archive:
             members = {_get_member_name(info): info for info in archive.infolist()}
@@ -119,7 +144,7 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
             def decode_member(name: str) -> SourceImage:
                 return decode_with_sidecars(partial(read_member, name))
 
-            yield _label_entries(source, sorted(names), class_depth, decode_member)
+            yield sorted(names), decode_member
 
 
 def _get_member_name(info: zipfile.ZipInfo) -> str:

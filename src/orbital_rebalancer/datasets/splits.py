@@ -1,4 +1,4 @@
-"""The stratified 70/10/20 split of source images."""
+"""The split of source images: stratified 70/10/20, or as a manifest states it."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -6,10 +6,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.image_manifest import SPLIT_NAMES, ImageManifest
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
@@ -43,6 +44,15 @@ class SplitRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """The SAMPLED_ID_COUNT lowest ids of the training images, as little-endian uint64."""
     training_ranges: bytes = b""
     """Each class's range of training hashes, as _RANGE_DTYPE. Empty for the synthetic images."""
+    id_set_hashes: tuple[str, ...] = ()
+    """The result of hash_id_sets, if a manifest states the split. It then has no ranges."""
+
+
+def hash_id_sets(image_ids: bytes, held_out_ids: bytes) -> tuple[str, str]:
+    """Hash the set of training ids and the set of held-out ids. The arguments are uint64."""
+    held_out = np.frombuffer(held_out_ids, "<u8")
+    training = np.setdiff1d(np.frombuffer(image_ids, "<u8"), held_out)
+    return xxh3_64_hexdigest(training.tobytes()), xxh3_64_hexdigest(held_out.tobytes())
 
 
 def build_split_record(data: DataSettings, split: Split, ids: NDArray[np.uint64]) -> SplitRecord:
@@ -53,6 +63,10 @@ def build_split_record(data: DataSettings, split: Split, ids: NDArray[np.uint64]
     else:
         settings += "false"
     training_ids = np.unique(ids[split.training])[:SAMPLED_ID_COUNT].tobytes()
+    if not split.training_ranges:
+        held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
+        id_set_hashes = hash_id_sets(ids.tobytes(), held_out_ids)
+        return SplitRecord("its own values of split", training_ids, b"", id_set_hashes)
     ranges = b"" if data.source == "synthetic" else split.training_ranges
     return SplitRecord(settings, training_ids, ranges)
 
@@ -87,6 +101,37 @@ def hash_sources(
             rows.append((band_count, hashes))
     has_rgb = any(band_count == 3 for band_count, _ in rows)  # Then grayscale becomes RGB.
     return [[hashes[has_rgb][index] for _, hashes in rows] for index in range(len(seeds))]
+
+
+def keep_manifest_split(
+    manifest: ImageManifest,
+    splits: IntArray,
+    ids: NDArray[np.uint64],
+    labels: IntArray,
+    class_names: Sequence[str],
+) -> Split:
+    """Return splits, the manifest's column, as a Split without training_ranges."""
+    _, first_rows, groups = np.unique(ids, return_index=True, return_inverse=True)
+    for row in np.flatnonzero(splits != splits[first_rows[groups]])[:1]:
+        first_row = first_rows[groups[row]]
+        manifest.reject_row(
+            row,
+            f"an image is in two splits: this row has split = {SPLIT_NAMES[splits[row]]!r}, and "
+            f"{manifest.describe_row(first_row)} has the same pixels and split = "
+            f"{SPLIT_NAMES[splits[first_row]]!r}. Remove one of the two rows.",
+        )
+    order = np.lexsort((ids, labels))
+    training, validation, test = (order[splits[order] == index] for index in range(3))
+    if not len(training):
+        raise InputError(f"{manifest.origin}: no row has split = 'train'.")
+    for name, rows in ("validation", validation), ("test", test):
+        if missing := np.delete(class_names, labels[rows]).tolist():
+            raise InputError(
+                f"{manifest.origin}: no row with split = {name!r} for the classes "
+                f"{summarize_names(missing)}. The accuracy is the mean recall of all classes, so "
+                "each needs a validation image and a test image."
+            )
+    return Split(training, validation, test, (), b"")
 
 
 def split_images(

@@ -147,6 +147,8 @@ def encode_dataset(dataset: Dataset) -> dict[str, EncodedFile]:
         "test tiles": dataset.test.tiles,
         "test labels": dataset.test.labels,
     }
+    optional_arrays = {"tile images": dataset.tile_images, "test regions": dataset.test_regions}
+    arrays |= {role: array for role, array in optional_arrays.items() if array is not None}
     headers = {role: _get_header(array) for role, array in arrays.items()}
     stored = _StoredDataset(dataset.spec, headers, dataset.fingerprint, dataset.split_records)
     # The spec has statistics whose rounding may differ between processors.
@@ -173,6 +175,8 @@ def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
         split_records=stored.split_records,
         held_out_ids=b"",
         image_ids=b"",
+        tile_images=arrays.get("tile images"),
+        test_regions=arrays.get("test regions"),
     )
 
 

@@ -237,7 +237,7 @@ def _build_tables(
     run: RunData, usage: LinkUsage, effects: Sequence[FaultEffect]
 ) -> dict[str, list[ReportTable]]:
     return {
-        "accuracy": [run_tables.build_accuracy_table(run)],
+        "accuracy": [run_tables.build_accuracy_table(run), *run_tables.build_region_tables(run)],
         "time-use": [
             build_table("time-use", TimeByCause._fields, list_times_by_cause(run), is_expanded=True)
         ],

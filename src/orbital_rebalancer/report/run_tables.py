@@ -31,6 +31,20 @@ def build_accuracy_table(run: RunData) -> ReportTable:
     return build_table("accuracy", names, map(attrgetter(*names), run.versions))
 
 
+def build_region_tables(run: RunData) -> list[ReportTable]:
+    """Return the test accuracy by region, lowest first, or no table if the run has no regions."""
+    accuracies, image_counts, class_counts = (
+        run.summary.get(f"test_region_{name}", {})
+        for name in ("accuracies", "image_counts", "class_counts")
+    )
+    rows = [
+        (region, accuracies[region], image_counts.get(region), class_counts.get(region))
+        for region in sorted(accuracies, key=accuracies.get)
+    ]
+    names = "region", "test_accuracy", "test_image_count", "class_count"
+    return [build_table("regions", names, rows, is_expanded=True)] if rows else []
+
+
 def build_label_table(run: RunData) -> ReportTable:
     counts = np.stack([run.initial_counts, run.final_counts], axis=-1).tolist()
     return build_table(

@@ -17,7 +17,9 @@ def list_job_properties(scenario: Scenario, summary: Mapping[str, Any]) -> list[
         format_count(summary["satellite_count"], "satellite"),
         format_count(summary["tile_count"], "tile"),
         f"images {Path(data.source).name}",
-        f"label counts {Path(data.label_counts).name}"
+        f"manifest {Path(data.manifest).name}"
+        if data.manifest
+        else f"label counts {Path(data.label_counts).name}"
         if data.label_counts
         else f"skew {data.skew}",
         f"model {scenario.training.model}",

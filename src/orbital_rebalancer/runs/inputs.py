@@ -15,7 +15,7 @@ from orbital_rebalancer.constellation.notices import format_column_notice, forma
 from orbital_rebalancer.constellation.world import World, build_world, rebuild_world
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.landcover import list_landcover_notices
-from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.datasets.placement import place_tiles
 from orbital_rebalancer.jobs.code_recorder import CodeRecorder
 from orbital_rebalancer.jobs.encoding import JobTables
 from orbital_rebalancer.jobs.originals import OriginalFiles, describe_originals
@@ -173,5 +173,5 @@ def load_inputs(scenario: Scenario) -> Inputs:
         dataset = load_run_dataset(scenario)
         require_disjoint_splits(scenario, dataset)
     require_plannable_size(world.satellite_count, dataset.spec.class_count)
-    label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
+    dataset, label_counts = place_tiles(scenario, dataset, world)
     return Inputs(scenario, world, dataset, label_counts, faults, originals=originals)

@@ -20,6 +20,7 @@ from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.output_files import write_result
+from orbital_rebalancer.runs.region_accuracy import summarize_regions
 from orbital_rebalancer.scenario.tables import write_table
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.training.server_state import get_published_parameters
@@ -150,11 +151,13 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
         path.write_bytes(model_file)
     job.trainer.model.import_tensors(decode_tensors(model_file))
     parameters, test = job.trainer.model.parameters, job.dataset.test
-    recalls = job.trainer.evaluate_in_workers(parameters, test.tiles, test.labels)
+    predictions = job.trainer.predict_in_workers(parameters, test.tiles)
+    recalls = job.trainer.compute_recalls(predictions, test.labels)
     return summary.build_summary() | {
         "test_accuracy": float(recalls.mean()),
         "min_class_recall": float(recalls.min()),
         "test_recalls": dict(zip(job.dataset.spec.class_names, recalls.tolist(), strict=True)),
+        **summarize_regions(job.dataset.test_regions, test.labels, predictions),
         "has_unknown_initial_split": job.trainer.has_unknown_split,
         "model_sha256": hashlib.sha256(model_file).hexdigest(),
     }

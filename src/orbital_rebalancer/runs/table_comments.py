@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
+from orbital_rebalancer.datasets import image_manifest
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 from orbital_rebalancer.scenario.table_rows import find_header, split_rows
@@ -23,6 +24,7 @@ REQUIRED_COLUMNS = {
     "constellation.overrides": ("satellite",),
     "constellation.sunlight": ("satellite", "start_s", "end_s"),
     "data.label_counts": ("satellite",),
+    "data.manifest": image_manifest.REQUIRED_COLUMNS,
     "faults.schedule": FAULT_COLUMNS,
     "planner.policy": COLUMN_NAMES,
 }

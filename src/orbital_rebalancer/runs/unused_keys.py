@@ -8,6 +8,7 @@ from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.satellite_tables import PARAMETER_KEYS, list_replaced_keys
 from orbital_rebalancer.constellation.topology import load_topology
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.image_manifest import has_placement_columns, list_manifest_columns
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_keys, get_values
 from orbital_rebalancer.scenario.schema import ONE_GRADIENT_ALGORITHMS, Scenario
@@ -32,6 +33,8 @@ _SKEWS_BY_KEY = {
     "data.landcover_classes": ("ground_track",),
     "data.track_duration_s": ("ground_track",),
 }
+_SPLIT_KEYS = ["data.split_seed", "data.split_by_tile"]
+_PLACEMENT_KEYS = ["data.skew", "data.label_counts", *_SKEWS_BY_KEY]
 
 
 def require_used_keys(names: Iterable[str], scenarios: Iterable[Scenario]) -> None:
@@ -43,6 +46,8 @@ def require_used_keys(names: Iterable[str], scenarios: Iterable[Scenario]) -> No
         if causes.keys() & _FLEET_KEYS and (settings.contacts or settings.overrides):
             fleet = load_topology(scenario, [])
             rules += _apply_fleet_rules(scenario, fleet.satellite_names, fleet.orbits is not None)
+        if causes.keys() & {*_SPLIT_KEYS, *_PLACEMENT_KEYS}:
+            rules += _apply_manifest_rules(scenario)
         values = get_values(scenario)
         causes = {
             name: cause
@@ -59,6 +64,7 @@ def list_unused_key_notices(scenario: Scenario, world: World) -> list[str]:
     values, satellite_names = get_values(scenario), world.node_names[: world.satellite_count]
     rules = (
         *_apply_setting_rules(scenario),
+        *_apply_manifest_rules(scenario),
         *_apply_fleet_rules(scenario, satellite_names, world.orbits is not None),
     )
     return [
@@ -83,8 +89,11 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
     else:
         key = "links.terminal_count" if links.pattern == "rings" else "links.cross_plane_share"
         yield [key], f'links.pattern is "{links.pattern}"'
+    if data.manifest:
+        keys = ["data.tiles_per_satellite", "data.plane_images", "data.class_depth"]
+        yield keys, "each training row of data.manifest is one tile"
     if data.label_counts:
-        keys = ["data.skew", "data.tiles_per_satellite", *_SKEWS_BY_KEY]
+        keys = ["data.skew", *["data.tiles_per_satellite"] * (not data.manifest), *_SKEWS_BY_KEY]
         yield keys, "data.label_counts supplies the tiles of every satellite"
     else:
         keys = [key for key, skews in _SKEWS_BY_KEY.items() if data.skew not in skews]
@@ -107,6 +116,14 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
     if not scenario.faults.random_per_epoch:
         keys = ["faults.random_kinds", "faults.random_max_duration_s"]
         yield keys, "faults.random_per_epoch is 0"
+
+
+def _apply_manifest_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
+    columns = list_manifest_columns(scenario.data.manifest) if scenario.data.manifest else []
+    if "split" in columns:
+        yield _SPLIT_KEYS, "data.manifest has the column split"
+    if has_placement_columns(columns):
+        yield _PLACEMENT_KEYS, "data.manifest places the tiles"
 
 
 def _apply_fleet_rules(

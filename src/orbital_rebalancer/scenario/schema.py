@@ -170,6 +170,9 @@ class DataSettings(Section, frozen=True):
     source: Annotated[
         str, describe_file('"synthetic", or a directory of class directories, a zip or an NPZ.')
     ] = "synthetic"
+    manifest: Annotated[
+        str | None, describe_file("A table of the images in `source`. A training row is one tile.")
+    ] = None
     tiles_per_satellite: Annotated[Count, describe_key("Tiles on each satellite.")] = 20000
     tile_bytes: Annotated[
         Positive, describe_key("Nominal tile size, charged to links and storage.")

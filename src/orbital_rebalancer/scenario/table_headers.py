@@ -15,6 +15,8 @@ _ALIASES = {
     "end": ("endtime", "stop", "stoptime"),
     "rate": ("datarate",),
     "light": ("lighttime", "owlt"),
+    "latitude_deg": ("latitude", "lat", "latdeg"),
+    "longitude_deg": ("longitude", "lon", "long", "lng", "londeg"),
 }
 _PREFIXES = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "t": 10**12}
 _PREFIXES |= {"ki": 2**10, "mi": 2**20, "gi": 2**30, "ti": 2**40}

@@ -37,7 +37,10 @@ from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, describe_cel
 
 MAX_TABLE_BYTES = 256 * 2**20
 MAX_INTEGER = 2**53
-ID_COLUMNS = ("satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT_NAME")
+ID_COLUMNS = (
+    "satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT_NAME",
+    "path", "label", "split", "region",
+)  # fmt: skip
 """Their cells are text even if they look like numbers, as the node id 1.1 does."""
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
 _ROUNDING_TOLERANCE = 0.005

@@ -110,6 +110,12 @@ def validate_scenario(scenario: Scenario) -> None:
         )
     if constellation.contacts is None and not scenario.ground.stations:
         raise InputError("ground.stations is empty: expected at least one ground station.")
+    data = scenario.data
+    if data.manifest and (data.source == "synthetic" or data.source.lower().endswith(".npz")):
+        raise InputError(
+            f"data.source = {data.source!r}: with data.manifest, expected the directory or zip "
+            "that its paths are relative to."
+        )
     _validate_policy(scenario.planner.policy)
     _validate_algorithm(scenario.training)
     _validate_choice("training.model", scenario.training.model, BUILTIN_MODELS)

@@ -123,7 +123,8 @@ def list_deep_settings(layout: ParameterLayout, has_slow_uplink: bool) -> dict[s
 def should_freeze_statistics(scenario: Scenario, layout: ParameterLayout) -> bool:
     """Return whether BatchNorm trains with its running statistics. Only "auto" chooses that."""
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
-    is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
+    data = scenario.data
+    is_skewed = data.skew != "iid" or bool(data.label_counts or data.manifest)
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
     is_chosen = scenario.training.algorithm == "auto"
     return is_chosen and layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)

@@ -16,7 +16,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
 from orbital_rebalancer.datasets.dataset import Dataset, find_split_seeds, load_dataset
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.splits import SAMPLED_ID_COUNT, SplitRecord
+from orbital_rebalancer.datasets.splits import SAMPLED_ID_COUNT, SplitRecord, hash_id_sets
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
@@ -136,6 +136,12 @@ def _require_disjoint_records(
                 "inflate the accuracies. Use the unchanged data.source of that training with "
                 f"{record.settings}, or a data.source without its images."
             )
+        if _has_unverifiable_split(record, dataset):
+            raise InputError(
+                f"{subject} was trained on images of data.source with another split, so this run "
+                "may hold out its training images. Set split so that either the training images "
+                "or the held-out images are exactly those of that training."
+            )
     if metadata.splits and not is_resuming() and _has_unknown_boundaries(metadata, dataset):
         raise InputError(
             f"data.source has changed since {subject} was trained on it, and that file "
@@ -144,11 +150,24 @@ def _require_disjoint_records(
         )
 
 
+def _has_unverifiable_split(record: SplitRecord, dataset: Dataset) -> bool:
+    """Whether a manifest may hold out a training image that is not in the record's sample."""
+    if not (record.id_set_hashes or dataset.split_records[0].id_set_hashes):
+        return False
+    is_in_source = _match_training_ids(record, dataset.image_ids)
+    if len(is_in_source) < SAMPLED_ID_COUNT or not is_in_source.any():
+        return False
+    own_hashes = hash_id_sets(dataset.image_ids, dataset.held_out_ids)
+    return not any(map(str.__eq__, own_hashes, record.id_set_hashes))
+
+
 def _has_unknown_boundaries(metadata: ModelMetadata, dataset: Dataset) -> bool:
     """Whether dataset is a changed source of a file that records only a sample of its images."""
     record, own_record = metadata.splits[0], dataset.split_records[0]
     is_in_source = _match_training_ids(record, dataset.image_ids)
-    is_sample = len(is_in_source) == SAMPLED_ID_COUNT and not record.training_ranges
+    is_sample = len(is_in_source) == SAMPLED_ID_COUNT and not (
+        record.training_ranges or record.id_set_hashes
+    )
     if not (is_sample and is_in_source.any() and own_record.training_ranges):
         return False
     spec, own = metadata.spec, dataset.spec

@@ -100,10 +100,8 @@ class Trainer:
         """Return each class's recall (0 if it has no tile). Their mean is balanced accuracy."""
         return self.compute_recalls(self.predict_logits(parameters, tiles).argmax(axis=1), labels)
 
-    def evaluate_in_workers(
-        self, parameters: Float32Array, tiles: ByteArray, labels: IntArray
-    ) -> FloatArray:
-        """Return the result of evaluate, from forked processes if that is faster."""
+    def predict_in_workers(self, parameters: Float32Array, tiles: ByteArray) -> IntArray:
+        """Return each tile's most probable class, from forked processes if that is faster."""
 
         def predict_classes(start: int) -> IntArray:
             logits = self.model.compute_logits(tiles[start : start + EVALUATION_CHUNK_SIZE])
@@ -112,8 +110,7 @@ class Trainer:
         self.model.parameters[:] = parameters
         worker_count = int(len(tiles) * self.model.layout.forward_flops / MIN_FLOPS_PER_WORKER)
         starts = range(0, len(tiles), EVALUATION_CHUNK_SIZE)
-        predictions = map_in_workers(predict_classes, starts, worker_count)
-        return self.compute_recalls(np.concatenate(predictions), labels)
+        return np.concatenate(map_in_workers(predict_classes, starts, worker_count))
 
     def compute_recalls(self, predictions: IntArray, labels: IntArray) -> FloatArray:
         is_correct = predictions == labels

@@ -16,6 +16,7 @@ from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.images import crop_center_tiles
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -46,6 +47,13 @@ def render_tile_pool(scenario: Scenario, dataset: Dataset, world: World) -> Byte
     spec = dataset.spec
     tile_count = POOL_BYTES // (spec.class_count * spec.record_byte_count)
     tile_count = min(max(tile_count, 1), MAX_POOL_TILES_PER_CLASS)
+    if dataset.tile_images is not None:
+        # A class that exceeds the pool is sampled evenly, and a smaller one is repeated.
+        sizes = np.bincount(dataset.training_labels, minlength=spec.class_count)[:, np.newaxis]
+        ranks = np.arange(tile_count) * np.maximum(sizes, tile_count) // tile_count
+        tile_ids = sizes.cumsum(axis=0) - sizes + ranks % np.maximum(sizes, 1)
+        images = dataset.training_images[dataset.tile_images.take(tile_ids.ravel(), mode="clip")]
+        return crop_center_tiles(images, spec).reshape(spec.class_count, tile_count, -1)
     counts = np.full((1, spec.class_count), tile_count)
     scenario = apply_overrides(scenario, {"data.plane_images": False})
     records = TileArchive(dataset, counts, scenario, world).render_records(0, int(counts.sum()))

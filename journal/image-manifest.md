@@ -1,0 +1,40 @@
+# The user's own images, placement and splits
+
+## Problem
+
+Papers in this field place real images by geography, and evaluate on official splits. A run could do neither: it split every
+source again, and a tile was a random crop of a random image of its class. Any satellite could hold any image.
+
+## Decisions
+
+**Tile ids stay as they are.** A class owns a range of ids, in satellite order. The protocol, the planner and the checker rely on
+that, so the manifest adds only one array, `Dataset.tile_images`: the training image of each id. The stored inputs hold it beside
+the images. Restoration and `resume` therefore need no new code. The alternative, row numbers as ids, would turn each satellite's
+few ranges into one range per tile in every log entry. It was not built.
+
+**A tile is the center of its image**, as for validation and `predict`. Resizing the whole image to a tile would give training
+and evaluation different scales.
+
+**The cache holds decoded pixels, not the placement.** Its key has the paths, labels and splits. The placement depends on the
+fleet and the seed, and is computed on each first start. It enters `Dataset.fingerprint`: otherwise two manifests with equal counts
+but exchanged images would share cached segments.
+
+**Paths must be in the listing of `data.source`.** The cache key and a grid's fingerprint cover exactly that listing. An absolute
+path, `..` or a hidden file could be edited without either noticing.
+
+**Coordinates.** The nearest point of one orbit's tracks is no pass: consecutive equator crossings of one satellite are about
+2,700 km apart. The nearest point of a whole day's tracks would make the owner almost independent of geography in a large fleet.
+So the search takes the latest orbit with a pass within 500 km. The 500 km are an assumption (45 degrees off nadir), not a measurement.
+
+**Without placement columns, each class is divided in proportion to the skew's shares**, as in the usual Dirichlet partition.
+Scaling to equal totals per satellite would erase much of the skew when one class is scarce, and has no solution for some shards.
+
+**A class without a validation or test row is refused.** Its recall would count as 0, and lower every accuracy. Taking validation
+images from the training rows would break both "the split is kept" and "each training row is one tile".
+
+**Warm starts.** A model file has a sample of 256 training ids, and for a drawn split the range of training hashes. A stated split
+has no range, so moving one unsampled image from `train` to `test` would go unnoticed. All ids would add 8 MB per million images to
+every model version. The file instead has hashes of the training set and of the held-out set. If either is unchanged, nothing can leak.
+
+**A region's accuracy** is the mean recall of the classes that the region has. With all classes, a desert would get a recall of 0
+for forests. The summary also has each region's image and class counts, because regions are not equally difficult.

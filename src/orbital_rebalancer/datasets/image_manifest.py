@@ -1,0 +1,141 @@
+"""data.manifest: the class, split, placement and region of each image."""
+
+import posixpath
+from collections import Counter
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import NoReturn
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.notices import format_column_notice
+from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
+from orbital_rebalancer.scenario.tables import fold_name, read_table
+
+REQUIRED_COLUMNS = ("path", "label")
+TEXT_COLUMNS = ("label", "split", "satellite", "region")
+COORDINATE_LIMITS_DEG = {"latitude_deg": 90, "longitude_deg": 180}
+OPTIONAL_COLUMNS = (*TEXT_COLUMNS[1:], *COORDINATE_LIMITS_DEG)
+SPLIT_NAMES = ("train", "validation", "test")
+CAPTURE_TIME_ERROR = (
+    "capture_time_s is not supported: every satellite holds its images at mission time 0. Remove it"
+)
+_SPLIT_ALIASES = {
+    "training": "train",
+    "val": "validation",
+    "valid": "validation",
+    "testing": "test",
+}
+
+
+@dataclass(frozen=True)
+class ImageManifest:
+    """One row per image. A field is None if its column is absent, and "" or NaN is no value."""
+
+    origin: str
+    """The file or function, for messages."""
+    describe_row: Callable[[int], str]
+    paths: list[str]
+    labels: list[str]
+    splits: IntArray | None
+    """Indices into SPLIT_NAMES."""
+    satellites: list[str] | None
+    coordinates_deg: FloatArray | None
+    """[row, (latitude, longitude)]."""
+    regions: list[str] | None
+    notices: tuple[str, ...]
+
+    def reject_row(self, row_index: int, cause: str) -> NoReturn:
+        raise InputError(f"{self.describe_row(row_index)}: {cause}")
+
+
+def list_manifest_columns(path: str) -> list[str]:
+    """Return those of OPTIONAL_COLUMNS that the table has."""
+    return list(filter(read_table(path, REQUIRED_COLUMNS).has_column, OPTIONAL_COLUMNS))
+
+
+def has_placement_columns(columns: Container[str]) -> bool:
+    return "satellite" in columns or "latitude_deg" in columns
+
+
+def read_image_manifest(path: str) -> ImageManifest:
+    table = read_table(path, REQUIRED_COLUMNS, OPTIONAL_COLUMNS)
+    if table.has_column("capture_time_s"):
+        raise InputError(f"{path}: the column {CAPTURE_TIME_ERROR}.")
+    texts = {name: table.get_text(name) for name in TEXT_COLUMNS if table.has_column(name)}
+    coordinates = {}
+    if any(map(table.has_column, COORDINATE_LIMITS_DEG)):
+        coordinates = {
+            name: table.get_numbers(name, allow_empty=True) for name in COORDINATE_LIMITS_DEG
+        }
+    return build_image_manifest(
+        path,
+        partial(_describe_table_row, path, table.row_numbers),
+        [posixpath.normpath(cell.replace("\\", "/")) for cell in table.get_text("path")],
+        texts,
+        coordinates,
+        tuple(format_column_notice(path, table.list_unknown_columns())),
+    )
+
+
+def _describe_table_row(path: str, row_numbers: Sequence[int], row_index: int) -> str:
+    return f"{path}, row {row_numbers[row_index]}"
+
+
+def build_image_manifest(
+    origin: str,
+    describe_row: Callable[[int], str],
+    paths: list[str],
+    texts: dict[str, list[str]],
+    coordinates: dict[str, FloatArray],
+    notices: tuple[str, ...] = (),
+) -> ImageManifest:
+    """Validate the columns. coordinates has both keys of COORDINATE_LIMITS_DEG, or is empty."""
+    texts = {
+        name: ["" if cell.lower() in MISSING_VALUES else cell for cell in cells]
+        for name, cells in texts.items()
+    }
+    splits = _parse_splits(texts["split"]) if "split" in texts else None
+    coordinates_deg = np.column_stack(list(coordinates.values())) if coordinates else None
+    manifest = ImageManifest(
+        origin,
+        describe_row,
+        paths,
+        _unify_spellings(texts["label"]),
+        splits,
+        texts.get("satellite"),
+        coordinates_deg,
+        _unify_spellings(texts["region"]) if "region" in texts else None,
+        notices,
+    )
+    if "" in manifest.labels:
+        manifest.reject_row(manifest.labels.index(""), "label has no value: expected a class name.")
+    for row in np.flatnonzero(splits < 0)[:1] if splits is not None else ():
+        cause = f"split = {texts['split'][row]!r}: expected train, validation or test."
+        manifest.reject_row(row, cause)
+    for name, values in coordinates.items():
+        limit = COORDINATE_LIMITS_DEG[name]
+        for row in np.flatnonzero(abs(values) > limit)[:1]:
+            manifest.reject_row(row, f"{name} = {values[row]}: expected -{limit} to {limit}.")
+    if coordinates_deg is not None:
+        for row in np.flatnonzero(np.isnan(coordinates_deg).sum(axis=1) == 1)[:1]:
+            manifest.reject_row(row, "expected both latitude_deg and longitude_deg, or neither.")
+    return manifest
+
+
+def _parse_splits(cells: Sequence[str]) -> IntArray:
+    """Return each cell's index in SPLIT_NAMES, or -1."""
+    indices = {name: index for index, name in enumerate(SPLIT_NAMES)}
+    indices |= {alias: indices[name] for alias, name in _SPLIT_ALIASES.items()}
+    return np.array([indices.get(cell.lower(), -1) for cell in cells], np.int64)
+
+
+def _unify_spellings(cells: Sequence[str]) -> list[str]:
+    """Replace names that differ only in case and spaces with the most common of them."""
+    counts = Counter(cells)
+    spellings = {fold_name(name): name for name in sorted(counts, key=lambda n: (counts[n], n))}
+    replacements = {name: spellings[fold_name(name)] for name in counts}
+    return list(map(replacements.__getitem__, cells))

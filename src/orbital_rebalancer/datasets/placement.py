@@ -1,0 +1,119 @@
+"""Assigns each training row of a manifest to a satellite, as exactly one tile."""
+
+import dataclasses
+
+import numpy as np
+from xxhash import xxh3_128_hexdigest
+
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.image_manifest import ImageManifest
+from orbital_rebalancer.datasets.skew import (
+    build_label_counts,
+    divide_classes,
+    require_storable_counts,
+)
+from orbital_rebalancer.scenario.keys import suggest_name
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.tables import find_names
+
+MAX_TRACK_DISTANCE_KM = 500.0
+"""From a ground track to an image: about 45 degrees off nadir at an altitude of 500 km."""
+SEARCHED_DAY_COUNT = 16
+TRACK_POINTS_PER_ORBIT = 720
+_MEAN_EARTH_RADIUS_KM = 6371.0
+_MAX_TRACK_ANGLE = MAX_TRACK_DISTANCE_KM / _MEAN_EARTH_RADIUS_KM
+_RANDOM_PURPOSE = int.from_bytes(b"rows")
+
+
+def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dataset, IntArray]:
+    """Return the data set, with tile_images if it has a manifest, and int64[satellite, class]."""
+    if dataset.manifest_rows is None:
+        return dataset, build_label_counts(scenario, dataset.spec.class_names, world)
+    (manifest, rows), labels = dataset.manifest_rows, dataset.training_labels
+    class_count = dataset.spec.class_count
+    # The images of a class are in the order of their hashes, so the order of rows has no effect.
+    ranks = np.random.default_rng([scenario.seed, _RANDOM_PURPOSE]).permutation(len(rows))
+    if manifest.satellites is None and manifest.coordinates_deg is None:
+        class_sizes = np.bincount(labels, minlength=class_count)
+        counts = divide_classes(scenario, dataset.spec.class_names, class_sizes, world)
+        tile_images = np.lexsort((ranks, labels))
+    else:
+        satellites = _find_owners(manifest, rows, world)
+        counts = np.zeros((world.satellite_count, class_count), np.int64)
+        np.add.at(counts, (satellites, labels), 1)
+        tile_images = np.lexsort((ranks, satellites, labels))
+    require_storable_counts(counts, manifest.origin, scenario.data, world)
+    fingerprint = xxh3_128_hexdigest(dataset.fingerprint.encode() + tile_images.tobytes())
+    placed = dataclasses.replace(
+        dataset, fingerprint=fingerprint, tile_images=tile_images, manifest_rows=None
+    )
+    return placed, counts
+
+
+def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntArray:
+    """Return the satellite of each of rows. A named satellite takes precedence over coordinates."""
+    owners = np.full(len(manifest.labels), -1)
+    if (cells := manifest.satellites) is not None:
+        names = world.node_names[: world.satellite_count]
+        owners = find_names(cells, names)
+        for row in np.flatnonzero((owners < 0) & np.array(list(map(bool, cells))))[:1]:
+            suggestion = suggest_name(cells[row], names)
+            manifest.reject_row(row, f"satellite = {cells[row]!r}: unknown satellite.{suggestion}")
+    pending = np.sort(rows[owners[rows] < 0])
+    coordinates_deg = np.full((len(pending), 2), np.nan)
+    if manifest.coordinates_deg is not None:
+        coordinates_deg = manifest.coordinates_deg[pending]
+    for row in pending[np.isnan(coordinates_deg[:, 0])][:1]:
+        manifest.reject_row(
+            row,
+            "a training image needs satellite, or latitude_deg and longitude_deg."
+            + " Without split, any row may be a training image." * (manifest.splits is None),
+        )
+    if len(pending) and world.orbits is None:
+        manifest.reject_row(
+            pending[0], "coordinates need orbits, but the scenario has only tables. Set satellite."
+        )
+    owners[pending] = find_overpasses(coordinates_deg, world)
+    for index in np.flatnonzero(owners[pending] < 0)[:1]:
+        latitude_deg, longitude_deg = coordinates_deg[index]
+        manifest.reject_row(
+            pending[index],
+            f"no satellite passes within {MAX_TRACK_DISTANCE_KM:g} km of latitude_deg = "
+            f"{latitude_deg:g}, longitude_deg = {longitude_deg:g} in the {SEARCHED_DAY_COUNT} days "
+            "before mission time 0. Correct the coordinates, or set satellite.",
+        )
+    return owners[rows]
+
+
+def find_overpasses(coordinates_deg: FloatArray, world: World) -> IntArray:
+    """Return the satellite that passes closest to each point, in the latest orbit with a pass.
+
+    The result is -1 for a point without a pass.
+    """
+    from scipy.spatial import KDTree
+
+    owners, pending = np.full(len(coordinates_deg), -1), np.arange(len(coordinates_deg))
+    points, period_s = _compute_unit_vectors(*coordinates_deg.T), world.tables.max_period_s
+    offsets_s = np.linspace(0, period_s, TRACK_POINTS_PER_ORBIT, endpoint=False)
+    for end_s in np.arange(0, -SEARCHED_DAY_COUNT * 86400, -period_s):
+        if not len(pending) or (subpoints := world.get_subpoints(end_s - offsets_s)) is None:
+            break
+        tracks = _compute_unit_vectors(*subpoints).reshape(-1, 3)
+        valid = np.flatnonzero(np.isfinite(tracks).all(axis=1))
+        distances, nearest = KDTree(tracks[valid], balanced_tree=False).query(
+            points[pending], distance_upper_bound=2 * np.sin(_MAX_TRACK_ANGLE / 2)
+        )
+        has_pass = np.isfinite(distances)
+        owners[pending[has_pass]] = valid[np.asarray(nearest)[has_pass]] // TRACK_POINTS_PER_ORBIT
+        # Every orbit covers the same latitudes, so no earlier one passes a point beyond them.
+        max_latitude_deg = np.nanmax(abs(subpoints[0])) + np.degrees(_MAX_TRACK_ANGLE)
+        pending = pending[~has_pass & (abs(coordinates_deg[pending, 0]) <= max_latitude_deg)]
+    return owners
+
+
+def _compute_unit_vectors(latitudes_deg: FloatArray, longitudes_deg: FloatArray) -> FloatArray:
+    latitudes, longitudes = np.radians(latitudes_deg), np.radians(longitudes_deg)
+    radii = np.cos(latitudes)
+    return np.stack([radii * np.cos(longitudes), radii * np.sin(longitudes), np.sin(latitudes)], -1)

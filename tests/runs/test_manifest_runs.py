@@ -1,0 +1,118 @@
+"""Whole runs on the images of data.manifest."""
+
+import csv
+import json
+import shutil
+
+import numpy as np
+import pytest
+from cli_runner import run_command, run_json_command
+from PIL import Image
+from runs.test_indirect_imports import extend_copy, extend_run
+
+from orbital_rebalancer.runs.region_accuracy import summarize_regions
+
+SCENARIO = """
+[constellation]
+contacts = "contacts.csv"
+period_s = 5730
+[data]
+source = "images"
+manifest = "manifest.csv"
+tile_size = 8
+tile_bytes = 1e4
+[training]
+algorithm = "fedavg"
+aggregator = "ground"
+model = "mlp"
+model_bytes = 1e5
+samples_per_round = 16
+tiles_per_s = 8
+target_accuracy = 0.99
+stop_on_plateau = false
+horizon_s = 5
+[planner]
+pilot = false
+policy = "full"
+[faults]
+schedule = "faults.csv"
+"""
+REGIONS = ("north", "=<b>south")
+
+
+def write_project(directory):
+    """The images are noise, so no run reaches the target."""
+    (directory / "images").mkdir(parents=True)
+    rng, lines = np.random.default_rng(0), ["path,label,split,satellite,region"]
+    for index, split in enumerate(["train"] * 60 + ["validation"] * 20 + ["test"] * 24):
+        pixels = rng.integers(0, 256, (16, 16, 3), np.uint8)
+        Image.fromarray(pixels).save(directory / f"images/{index}.png")
+        label, satellite = [("first", "alpha"), ("second", "beta")][index % 2]
+        lines.append(f"{index}.png,{label},{split},{satellite},{REGIONS[index % 3 == 0]}")
+    (directory / "manifest.csv").write_text("\n".join(lines))
+    (directory / "contacts.csv").write_text(
+        "source,target,start_s,end_s,rate_bps\n"
+        "gs0,alpha,0,900,1e7\ngs0,beta,0,900,1e7\nalpha,beta,0,900,1e7\n"
+    )
+    (directory / "faults.csv").write_text("time_s,kind,target,duration_s\n9,wipe_disk,beta,1\n")
+    (directory / "scenario.toml").write_text(SCENARIO)
+    return directory / "scenario.toml"
+
+
+@pytest.fixture(scope="module")
+def project(tmp_path_factory):
+    path = write_project(tmp_path_factory.mktemp("manifest"))
+    run_command("run", path, "--output", path.parent / "run", "--check", exit_status=3)
+    return path.parent
+
+
+def test_a_resumed_run_restores_tiles_without_the_manifest_and_images(project):
+    expected = extend_copy(project / "run", 30)
+    shutil.rmtree(project / "images")
+    (project / "manifest.csv").unlink()
+    outcome, stderr = extend_run(directory := shutil.copytree(project / "run", project / "b"), 30)
+    assert outcome == expected
+    assert "manifest.csv (data.manifest) is missing" in stderr
+    summary = json.loads((directory / "summary.json").read_text())
+    assert summary["tile_count"] == 60
+    assert summary["restored_tile_count"] > 0
+    assert summary["test_region_image_counts"] == dict(zip(REGIONS, [16, 8], strict=True))
+
+
+def test_a_grid_repeats_a_run_only_after_the_manifest_has_changed(tmp_path):
+    path = write_project(tmp_path)
+
+    def compare_policies():
+        options = "--policies=none", "--seeds=1", "--output", tmp_path / "grid"
+        run_command("compare", path, *options)
+        return (tmp_path / "grid/results.csv").read_text()
+
+    first = compare_policies()
+    assert compare_policies() == first
+    manifest = tmp_path / "manifest.csv"
+    manifest.write_text(manifest.read_text().replace("first,train,alpha", "first,train,beta", 9))
+    assert compare_policies() != first
+
+
+def test_the_report_shows_the_accuracy_of_each_region(project):
+    summary = run_json_command("status", project / "run")
+    accuracies = summary["test_region_accuracies"]
+    north, south = (accuracies[name] for name in REGIONS)
+    assert (2 * north + south) / 3 == pytest.approx(summary["test_accuracy"])
+    run_command("report", project / "run", "--figures=svg")
+    [path] = (project / "run").rglob("regions.csv")
+    rows = list(csv.DictReader(path.read_text().splitlines()))
+    assert {
+        row["region"].lstrip("'"): float(row["test_accuracy"]) for row in rows
+    } == pytest.approx(accuracies)
+    assert {row["region"] for row in rows} == {"north", "'=<b>south"}
+
+
+def test_a_region_has_the_mean_recall_of_its_own_classes():
+    regions, labels = np.array(["a", "a", "a", "b", ""]), np.array([0, 0, 2, 1, 1])
+    assert summarize_regions(regions, labels, np.array([0, 1, 2, 0, 1])) == {
+        "test_region_accuracies": {"a": 0.75, "b": 0.0},
+        "test_region_image_counts": {"a": 3, "b": 1},
+        "test_region_class_counts": {"a": 2, "b": 1},
+    }
+    assert summarize_regions(np.array([""] * 5), labels, labels) == {}
