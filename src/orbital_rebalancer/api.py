@@ -14,6 +14,7 @@ from orbital_rebalancer.api_results import (
     RunResult,
     SweepResult,
 )
+from orbital_rebalancer.base.engines import Engine, parse_engine, require_supported_log
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.compat.conversion.relocation import read_run_scenario
 from orbital_rebalancer.experiments.compare import run_comparison
@@ -110,18 +111,20 @@ def run(
     *,
     policy: str | None = None,
     seed: int | None = None,
+    engine: Engine = "processes",
     on_progress: ProgressCallback | None = None,
 ) -> RunResult:
     """Run the job into output, a new or empty directory (default: under runs/).
 
     A missed target is a result, not an exception, but a job that can commit no round raises
     InfeasibleError. on_progress gets the keys of progress.json as they change, and once more for
-    the last commit.
+    the last commit. The engine, "processes" or "in-process", does not change the result.
     """
     resolved = _resolve_scenario(scenario, policy, seed)
+    require_supported_log(parse_engine(engine), resolved.cluster.etcd_endpoints)
     directory = choose_run_directory("run") if output is None else Path(output)
     require_empty_directory(directory)
-    result = _execute_run("run", resolved, directory, on_progress)
+    result = _execute_run("run", resolved, directory, on_progress, engine=engine)
     _require_started_job(result.summary)
     return result
 
@@ -172,6 +175,7 @@ def compare(
     output: Path | str | None = None,
     job_count: int | None = None,
     keep_runs: bool = False,
+    engine: Engine | None = None,
 ) -> CompareResult:
     """Run each policy or variant with each algorithm on each seed. The first is the reference.
 
@@ -180,7 +184,7 @@ def compare(
     names = _parse_list("policies", policies, str)
     algorithms = _parse_list("algorithms", algorithms, str)
     accuracies = _parse_list("accuracies", accuracies, float)
-    options = _build_options(output, job_count, keep_runs)
+    options = _build_options(output, job_count, keep_runs, engine)
     summary = run_comparison(
         _resolve_scenario(scenario), names, seeds, accuracies, vary_start_time, options, algorithms
     )
@@ -196,9 +200,10 @@ def sweep(
     output: Path | str | None = None,
     job_count: int | None = None,
     keep_runs: bool = False,
+    engine: Engine | None = None,
 ) -> SweepResult:
     """Run every combination of the values in vary, which maps dotted keys to their values."""
-    options = _build_options(output, job_count, keep_runs)
+    options = _build_options(output, job_count, keep_runs, engine)
     summary = run_sweep(_resolve_scenario(scenario), vary, seeds, vary_start_time, options)
     return SweepResult(summary["directory"], summary["status_counts"], summary)
 
@@ -232,10 +237,15 @@ def _require_started_job(summary: dict[str, Any]) -> None:
 
 
 def _build_options(
-    output: Path | str | None, job_count: int | None, keep_runs: bool
+    output: Path | str | None, job_count: int | None, keep_runs: bool, engine: Engine | None
 ) -> GridOptions:
     directory = None if output is None else Path(output).absolute()
-    return GridOptions(output_directory=directory, job_count=job_count, keep_runs=keep_runs)
+    return GridOptions(
+        output_directory=directory,
+        job_count=job_count,
+        keep_runs=keep_runs,
+        engine=None if engine is None else parse_engine(engine),
+    )
 
 
 def _execute_run(

@@ -7,8 +7,11 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from orbital_rebalancer.base.engines import parse_engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.options import (
+    ENGINE_HELP,
+    ENGINE_METAVAR,
     JsonOption,
     PolicyOption,
     ScenarioArgument,
@@ -50,6 +53,9 @@ ShardOption = Annotated[
 ]
 KeepRunsOption = Annotated[
     bool, typer.Option("--keep-runs", help="Keep each run's stores, history and commit log.")
+]
+EngineOption = Annotated[
+    str | None, typer.Option(metavar=ENGINE_METAVAR, help=f"{ENGINE_HELP} Default: processes.")
 ]
 DEFAULT_SEED_COUNT = 5
 COMPARISON_COLUMNS = (
@@ -103,6 +109,7 @@ def compare_policies(
     jobs: JobsOption = None,
     shard: ShardOption = "0/1",
     keep_runs: KeepRunsOption = False,
+    engine: EngineOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compare policies, variants or algorithms on paired seeds, and name the winner."""
@@ -125,7 +132,7 @@ def compare_policies(
         range(scenario.seed, scenario.seed + default_count) if seeds is None else seeds,
         accuracy_values,
         not fixed_start,
-        _build_options(output, jobs, shard, keep_runs, overrides),
+        _build_options(output, jobs, shard, keep_runs, engine, overrides),
         [name.strip() for name in algorithms.split(",") if algorithms],
     )
     if as_json:
@@ -151,6 +158,7 @@ def sweep_keys(
     jobs: JobsOption = None,
     shard: ShardOption = "0/1",
     keep_runs: KeepRunsOption = False,
+    engine: EngineOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run a grid of settings into one table. Repeat the command to resume it."""
@@ -165,7 +173,7 @@ def sweep_keys(
         load_scenario(scenario_path, overrides, variants or ()), overrides
     )
     axes = parse_axes(vary or ())
-    options = _build_options(output, jobs, shard, keep_runs, overrides)
+    options = _build_options(output, jobs, shard, keep_runs, engine, overrides)
     sweep = run_sweep(scenario, axes, seeds, not fixed_start, options)
     if as_json:
         print_json(sweep)
@@ -182,6 +190,7 @@ def _build_options(
     job_count: int | None,
     shard: str,
     keep_runs: bool,
+    engine: str | None,
     overrides: dict[str, object],
 ) -> "GridOptions":
     from orbital_rebalancer.experiments.grid import GridOptions
@@ -195,6 +204,7 @@ def _build_options(
         shard_index=int(match[1]),
         shard_count=int(match[2]),
         keep_runs=keep_runs,
+        engine=None if engine is None else parse_engine(engine),
         overridden_keys=tuple(overrides),
         on_progress=_print_progress,
     )

@@ -37,6 +37,8 @@ PolicyOption = Annotated[
     ),
 ]
 SeedOption = Annotated[int | None, typer.Option("--seed", help="Override the scenario's seed.")]
+ENGINE_METAVAR = "processes|in-process"
+ENGINE_HELP = "One process per satellite, or one for all. The result is the same."
 JsonOption = Annotated[
     bool, typer.Option("--json", help="Print one JSON object on standard output.")
 ]

@@ -6,8 +6,11 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from orbital_rebalancer.base.engines import parse_engine, require_supported_log
 from orbital_rebalancer.cli.etcd import SecretFileOption
 from orbital_rebalancer.cli.options import (
+    ENGINE_HELP,
+    ENGINE_METAVAR,
     JsonOption,
     PolicyOption,
     RunDirectoryArgument,
@@ -49,11 +52,16 @@ def run_job(
         Path | None,
         typer.Option(metavar="DIRECTORY", help="New or empty. Default: runs/NAME-TIMESTAMP."),
     ] = None,
+    engine_name: Annotated[
+        str, typer.Option("--engine", metavar=ENGINE_METAVAR, help=ENGINE_HELP)
+    ] = "processes",
     check: CheckOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Train to the target accuracy on a cluster of satellite processes."""
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
+    engine = parse_engine(engine_name)
+    require_supported_log(engine, scenario.cluster.etcd_endpoints)
 
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.runs.outputs import choose_run_directory
@@ -68,7 +76,7 @@ def run_job(
         print_settings(inputs)
         print_message(f"Output: {directory}")
         with display_progress(scenario.training.target_accuracy) as on_progress:
-            summary = run_scenario(inputs, convert_path(directory), on_progress)
+            summary = run_scenario(inputs, convert_path(directory), on_progress, engine)
     finish_run(directory, summary, check, as_json)
 
 

@@ -7,6 +7,7 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
@@ -76,7 +77,9 @@ def write_infeasible_cell(directory: Path, reason: str) -> None:
     )
 
 
-def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
+def execute_cell(
+    scenario: Scenario, directory: Path, keep_run: bool, engine: Engine = "processes"
+) -> None:
     """Run the cell unless it is current. A pruned result stays until the whole run exists."""
     # The run's processes inherit the lock, so it also outlasts those of a killed attempt.
     with lock_file(get_cell_lock_path(directory)):
@@ -93,7 +96,7 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
         if attempt_directory.exists():
             shutil.rmtree(attempt_directory)
         attempt_directory.mkdir()
-        record = _run_and_check(scenario, attempt_directory)
+        record = _run_and_check(scenario, attempt_directory, engine)
         if Fingerprinter().compute_fingerprint(scenario) != directory.name:
             raise InputError("an input file or the code changed while the grid ran.")
         if not keep_run and record["check"]["verdict"] == "passed":
@@ -137,7 +140,7 @@ def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:
     return run.summary.exists() or run.scenario.read_bytes() != format_scenario(scenario).encode()
 
 
-def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
+def _run_and_check(scenario: Scenario, directory: Path, engine: Engine) -> dict[str, Any]:
     """The imports are local because only a worker needs the cluster and the checker."""
     from orbital_rebalancer.runs.check import build_check_report
     from orbital_rebalancer.runs.inputs import load_inputs
@@ -147,7 +150,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     import_path = list(sys.path)
     try:
         with record_read_files(scenario, directory) as read_files:
-            summary = run_scenario(load_inputs(scenario), directory)
+            summary = run_scenario(load_inputs(scenario), directory, engine=engine)
     except InfeasibleError as error:  # An infeasible job has a summary, so the cluster stalled.
         raise DisturbedRunError(str(error)) from error
     finally:

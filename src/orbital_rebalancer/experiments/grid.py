@@ -17,6 +17,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
+from orbital_rebalancer.base.engines import Engine, require_supported_log
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.base.parallel import get_core_count
@@ -93,6 +94,8 @@ class GridOptions:
     shard_count: int = 1
     keep_runs: bool = False
     """Keep the stores, history and log of runs that pass check."""
+    engine: Engine | None = None
+    """If None: processes."""
     overridden_keys: tuple[str, ...] = ()
     """Like the keys that the grid varies, each must have an effect on at least one run."""
     on_progress: Callable[[Sequence[CellResult], int | None], None] | None = None
@@ -109,6 +112,10 @@ def run_grid(
     """Run the unfinished cells of this shard. Return the directory and every cell's result."""
     if not 0 <= options.shard_index < options.shard_count:
         raise InputError(f"shard {options.shard_index}/{options.shard_count}: expected 0 <= I < N.")
+    for cell in cells:
+        require_supported_log(
+            _select_engine(cell.scenario, options), cell.scenario.cluster.etcd_endpoints
+        )
     with enter_stage("Hashing the inputs"):
         run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
     keys = [*options.overridden_keys, *cells[0].labels]
@@ -155,6 +162,10 @@ def run_grid(
     return directory, results
 
 
+def _select_engine(scenario: Scenario, options: GridOptions) -> Engine:
+    return options.engine or "processes"
+
+
 def write_manifest(
     kind: str,
     directory: Path,
@@ -196,8 +207,9 @@ def _execute_pending(results: list[CellResult], job_count: int, options: GridOpt
             while pending and len(workers) < job_count:
                 index = pending.popleft()
                 attempt_counts[index] += 1
-                result = results[index]
-                workers[index] = Worker(task_name, [result.cell.scenario], result.directory)
+                scenario, directory = results[index].cell.scenario, results[index].directory
+                engine = _select_engine(scenario, options)
+                workers[index] = Worker(task_name, [scenario], directory, engine=engine)
             with enter_stage(f"Runs in progress: {len(workers)}, waiting: {len(pending)}"):
                 while all(worker.is_running() for worker in workers.values()):
                     time.sleep(POLL_INTERVAL_S)

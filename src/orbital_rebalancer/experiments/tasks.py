@@ -79,13 +79,13 @@ def _execute_task(task: Task) -> Any:
             inputs = prepare_run(task.scenarios[0], path)
             for notice in inputs.notices:
                 print(f"Notice: {notice}", file=sys.stderr, flush=True)
-            return run_scenario(inputs, path)
+            return run_scenario(inputs, path, **task.options)
         case "resume":
             return convert_and_resume(path, **task.options)
         case "check":
             return build_check_report(path)
         case "run_cell" | "run_and_keep_cell":
-            execute_cell(task.scenarios[0], path, task.name == "run_and_keep_cell")
+            execute_cell(task.scenarios[0], path, task.name == "run_and_keep_cell", **task.options)
             return None
 
 

@@ -47,7 +47,7 @@ class Task(msgspec.Struct, frozen=True):
     path: str
     """The output directory, or the moves file of plan_and_save."""
     options: dict[str, Any] = {}
-    """Keyword arguments of resume."""
+    """Keyword arguments of the task's function."""
 
 
 class Outcome(msgspec.Struct, frozen=True):

@@ -91,6 +91,7 @@ def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict
     for parent in (directory.models, directory.history, directory.root):
         for path in filter(Path.exists, (*parent.iterdir(), parent)):
             sync_path(path)
+    summary["engine"] = log.deployment.engine
     summary["provisioning_wall_s"] = provisioning_wall_s
     summary["wall_time_s"] = _measure_process_age_s()
     publish_summary(directory, summary)

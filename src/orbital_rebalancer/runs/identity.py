@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.compat.reading.run_ids import derive_run_id
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -20,6 +21,7 @@ class HostOptions(msgspec.Struct, frozen=True):
     hosts: tuple[str, ...] = ()
     host_index: int = 0
     bind_address: str | None = None
+    engine: Engine = "processes"
 
 
 class RunIdentity(msgspec.Struct, frozen=True):

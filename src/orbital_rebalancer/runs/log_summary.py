@@ -23,7 +23,7 @@ from orbital_rebalancer.scenario.paths import encode_path, map_paths
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
-FINAL_NAMES = ("model_sha256", "provisioning_wall_s", "wall_time_s")
+FINAL_NAMES = ("model_sha256", "engine", "provisioning_wall_s", "wall_time_s")
 """The keys that only a finished run has values for."""
 _UNSTARTED_ZERO_NAMES = """model_version max_planning_wall_s max_plan_age_s fault_count
     unscheduled_fault_count term_count recoverable_tile_count unverified_tile_count"""

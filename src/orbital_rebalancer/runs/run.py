@@ -1,4 +1,4 @@
-"""Runs a scenario on real processes, and writes its run directory."""
+"""Runs a scenario, and writes its run directory."""
 
 import contextlib
 import os
@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from orbital_rebalancer.base.engines import Engine, require_supported_log
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.protocol import start_state as steps
 from orbital_rebalancer.protocol.start_state import Command
@@ -25,17 +26,22 @@ from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import bind_host
 from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.unsynced_files import sync_marked_files
 from orbital_rebalancer.transport.credentials import read_secret
 
 __all__ = ["HostOptions", "Progress", "ProgressCallback", "launch_host", "run_scenario"]
 
 
 def run_scenario(
-    inputs: Inputs, output_directory: Path, on_progress: ProgressCallback = None
+    inputs: Inputs,
+    output_directory: Path,
+    on_progress: ProgressCallback = None,
+    engine: Engine = "processes",
 ) -> dict[str, Any]:
     """Run the job on this host and return its summary."""
     require_empty_directory(output_directory)
-    options = HostOptions(secrets.token_hex(8))
+    require_supported_log(engine, inputs.scenario.cluster.etcd_endpoints)
+    options = HostOptions(secrets.token_hex(8), engine=engine)
     return launch_host(inputs, output_directory, options, read_secret(None), on_progress)
 
 
@@ -108,6 +114,8 @@ def _open_start(
         stack.enter_context(lock_directory(directory))
         if not has_started:  # Another command may have used the directory before the lock.
             require_empty_directory(directory.root)
+        if options.engine == "in-process":
+            sync_marked_files(directory)
         stack.enter_context(store_job(prepared, directory))
         log = StoppedLog(job.scenario, deployment, directory, satellites)
         identity = read_identity(directory) if has_started else prepared.identity

@@ -143,6 +143,11 @@ def enter_batch_scheduling() -> None:
 DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EACCES)
 
 
+def describe_lost_log(conflict: Exception) -> str:
+    """For a ConflictError of a leader that no other one has deposed."""
+    return f"the commit log lost data, which violates model durability (P2): {conflict}"
+
+
 def describe_failure(error: BaseException) -> StopRun:
     """Return how error ends the run."""
     if isinstance(error, InputError) or getattr(error, "errno", None) in DISK_ERROR_NUMBERS:

@@ -41,9 +41,10 @@ from orbital_rebalancer.runtime.history_writer import (
     truncate_at_holes,
 )
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.in_process_launcher import run_in_process
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.model_workers import ModelWorkers, count_model_workers
-from orbital_rebalancer.runtime.process_limits import raise_soft_limits
+from orbital_rebalancer.runtime.process_limits import raise_in_process_limit, raise_soft_limits
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
@@ -109,6 +110,9 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Clu
     """
     retain_open_descriptors()
     satellite_count = job.world.satellite_count
+    if deployment.engine == "in-process":  # It needs no port.
+        raise_in_process_limit(satellite_count)
+        return ClusterTopology(satellite_count, slot_count=1, host_count=1, host_index=0)
     raise_soft_limits(satellite_count, max(len(deployment.hosts), 1))
     return build_topology(job.scenario, deployment, fingerprint, satellite_count)
 
@@ -191,10 +195,10 @@ def run_host(
     directory.history.mkdir(exist_ok=True)
     truncate_at_holes(directory.history)
     history_path = choose_history_path(directory.history, topology.host_index)
-    workers = None
-    if worker_count := count_model_workers(job.trainer.model):
+    workers, is_in_process = None, deployment.engine == "in-process"
+    if not is_in_process and (worker_count := count_model_workers(job.trainer.model)):
         workers = ModelWorkers(job.trainer, job.dataset.validation, worker_count)
-    counters = SharedCounters(len(topology.routes), topology.host_count)
+    counters = SharedCounters(topology.satellite_count + topology.slot_count, topology.host_count)
     host = Host(job, deployment, topology, directory, history_path, counters, workers)
     if workers is not None and host.conserves_memory:
         counts = topology.satellite_count, job.trainer.parameter_count
@@ -206,6 +210,9 @@ def run_host(
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).
     _ = job.initial_ranges, job.class_offsets, list(map(job.get_energy_model, host.satellites))
+    if is_in_process:
+        raise_for_stop(run_in_process(host, is_fresh, on_progress, tasks))
+        return provisioning_wall_s
 
     async def run_launcher() -> tuple[StopRun | None, bool]:
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))

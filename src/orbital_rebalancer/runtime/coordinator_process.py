@@ -30,15 +30,17 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.children import describe_failure
-from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
+from orbital_rebalancer.runtime.children import describe_failure, describe_lost_log
+from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, StopRun
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.mirror import MirrorUnwritableError, add_mirror
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
+from orbital_rebalancer.runtime.progress import build_progress
 from orbital_rebalancer.runtime.quorum import has_majority
+from orbital_rebalancer.runtime.stale_release_file import name_start_cause
 from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
 from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.faults import Fault
@@ -163,9 +165,7 @@ class CoordinatorProcess:
             raise
         except ConflictError as error:
             if self._log.get_leadership().term == term:
-                raise ViolationError(
-                    f"the commit log lost data, which violates model durability (P2): {error}"
-                ) from None
+                raise ViolationError(describe_lost_log(error)) from None
             return False
         finally:
             self._leader = self._fault = None
@@ -255,8 +255,7 @@ class CoordinatorProcess:
         self, effect: effects.BeginAttempt | effects.AdvanceClock
     ) -> effects.AttemptConditions:
         assert self._leader is not None
-        job, hosts, committed = self._host.job, self._hosts, self._leader.committed
-        topology, journal = self._host.topology, self._leader.journal
+        job, hosts, topology = self._host.job, self._hosts, self._host.topology
         sample_counts = np.zeros(topology.satellite_count, np.int64)
         if isinstance(effect, effects.BeginAttempt):
             sample_counts = effect.plan.schedule.sample_counts.sum(axis=1)
@@ -270,22 +269,11 @@ class CoordinatorProcess:
         job.world.contacts.get_overlapping(*effect.interval_s)
         contacts = job.world.contacts.rows
         faults = self._plan_faults.list_faults(effect)
-        progress = Progress(
-            epoch=journal.epoch - 1,
-            mission_time_s=effect.interval_s[0],
-            round_count=journal.round_count,
-            model_version=committed.model_version,
-            leader=None if journal.leader is None else job.world.node_names[journal.leader],
-            accuracy=committed.accuracies[-1] if committed.accuracies else None,
-            moved_tile_count=committed.moved_tile_count,
-            silent_count=int(committed.silent.sum()),
-            missing_tile_count=int(committed.ownership.counts[1].sum()),
-            warnings=tuple(hosts.warnings),
-        )
+        progress = build_progress(job, self._leader, effect.interval_s[0], hosts.warnings)
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]
         interval, limits_s = effect.interval_s, hosts.get_self_test_limits_s()
         stale_releases = {
-            f"start-{index}-{status.start_id}": status.stale_releases
+            name_start_cause(index, status.start_id): status.stale_releases
             for index, status in hosts.get_statuses().items()
             if status.stale_releases
         } | {f"exclusion-{index}": [(0, job.class_offsets[-1])] for index in excluded}

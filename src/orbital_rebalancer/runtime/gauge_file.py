@@ -49,10 +49,10 @@ def read_gauges(directory: Path) -> dict[int, Gauge]:
 
 
 class GaugeFile:
-    def __init__(self, directory: Path, satellite: int, start_id: int) -> None:
+    def __init__(self, directory: Path, satellite: int, start_id: int, syncs: bool = True) -> None:
         self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
         self._directory, self._offset = directory, satellite * _SLOT.size
-        self._start_id = start_id
+        self._start_id, self._syncs = start_id, syncs
         self._synced_gauge: Gauge | None = None
 
     def read_gauge(self) -> Gauge | None:
@@ -61,11 +61,16 @@ class GaugeFile:
         return slot.gauge if slot else None
 
     def write_gauge(self, gauge: Gauge) -> None:
-        """Return once gauge is durable, so that no power loss undoes a debit after its action."""
+        """If syncs, return once gauge is durable, so that no power loss undoes a debit."""
         if gauge == self._synced_gauge == self.read_gauge():
             return
         os.pwrite(self._descriptor, _SLOT.pack(True, *gauge, self._start_id), self._offset)
+        if not self._syncs:
+            return
         os.fdatasync(self._descriptor)
         if self._synced_gauge is None:
             sync_path(self._directory)
         self._synced_gauge = gauge
+
+    def close(self) -> None:
+        os.close(self._descriptor)

@@ -2,8 +2,9 @@
 
 import asyncio
 import signal
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
+from typing import Protocol
 
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary, FaultSchedule
@@ -40,10 +41,19 @@ def _coalesce_child_signals() -> Iterator[None]:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
-class Injector:
-    """Carries out what FaultSchedule decides at each boundary between attempts."""
+class SatelliteSupervisor(Protocol):
+    @property
+    def children(self) -> Container[int]:
+        """The satellites that are running or paused."""
 
-    def __init__(self, host: Host, supervisor: Supervisor, history: HistoryWriter) -> None:
+    def kill_child(self, endpoint: int) -> None:
+        """Discard the memory of endpoint, if it is among children."""
+
+
+class StoreInjector:
+    """Kills satellites and damages their stores at each boundary, as FaultSchedule decides."""
+
+    def __init__(self, host: Host, supervisor: SatelliteSupervisor, history: HistoryWriter) -> None:
         self._host = host
         self._supervisor = supervisor
         self._history = history
@@ -51,16 +61,9 @@ class Injector:
         checkpoint = read_fault_checkpoint(host.directory)
         horizon_s = host.job.scenario.training.horizon_s
         self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint, horizon_s)
-        self.paused: set[int] = set()
         self._is_first_attempt = True
-        self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
         sync_path(host.directory.root)
-        self._arm_faults(ArmedFaults(Tag(0, 0, 0), []))
-
-    def _arm_faults(self, armed: ArmedFaults) -> None:
-        with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
-            temporary_path.write_bytes(encode(armed))
 
     def _undo_rewound_damage(self, begin: BeginEpoch) -> None:
         """A resume repeats the open epoch and its faults, so it needs the undamaged disks."""
@@ -79,15 +82,11 @@ class Injector:
 
         if fault.kind in PROCESS_FAULT_KINDS:
             self._supervisor.kill_child(satellite)
-            self.paused.discard(satellite)
         has_process = satellite in self._supervisor.children
         self._disks.apply_fault(fault_id, fault, satellite, has_process, kill_starting_process)
 
-    @_coalesce_child_signals()
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:
-        """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
-        if self._paused_term is not None and begin.tag.term > self._paused_term:
-            self.resume_coordinators()
+        """Bring the disks to their state at begin.start_s. The caller restarts the satellites."""
         for satellite in self.schedule.checkpoint.dead:  # `resume` has started every process
             self._supervisor.kill_child(satellite)
         boundary = self.schedule.begin_attempt(
@@ -114,6 +113,31 @@ class Injector:
         write_durably(self._host.directory.fault_checkpoint, self.schedule.checkpoint)
         for key, satellite in (*fired_copies, *boundary.unused_snapshots):
             self._disks.discard_copy(key, satellite)
+        return boundary
+
+
+class Injector:
+    """Adds the signals and restarts of real processes to StoreInjector."""
+
+    def __init__(self, host: Host, supervisor: Supervisor, history: HistoryWriter) -> None:
+        self._host, self._supervisor = host, supervisor
+        self._stores = StoreInjector(host, supervisor, history)
+        self.schedule = self._stores.schedule
+        self.paused: set[int] = set()
+        self._paused_term: int | None = None
+        self._arm_faults(ArmedFaults(Tag(0, 0, 0), []))
+
+    def _arm_faults(self, armed: ArmedFaults) -> None:
+        with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
+            temporary_path.write_bytes(encode(armed))
+
+    @_coalesce_child_signals()
+    def begin_attempt(self, begin: BeginEpoch) -> Boundary:
+        """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
+        if self._paused_term is not None and begin.tag.term > self._paused_term:
+            self.resume_coordinators()
+        boundary = self._stores.begin_attempt(begin)
+        self.paused.intersection_update(self._supervisor.children)
         self._arm_faults(ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":

@@ -12,9 +12,8 @@ from functools import partial
 import msgspec
 import psutil
 
-from orbital_rebalancer.base.files import probe_disk, sync_path
+from orbital_rebalancer.base.files import probe_disk
 from orbital_rebalancer.protocol.messages import DeliveryFailure, Tick, Timeout
-from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import (
     EpochStarted,
@@ -24,6 +23,7 @@ from orbital_rebalancer.records.history import (
 )
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
 from orbital_rebalancer.runtime.children import describe_failure
+from orbital_rebalancer.runtime.contact_file import ContactFile
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
     BeginEpoch,
@@ -88,9 +88,7 @@ class Launcher:
         self._write_inventory = write_inventory
         self._loop = asyncio.get_running_loop()
         self._history = HistoryWriter(host.history_path)
-        self._contacts = os.open(host.directory.contacts, os.O_WRONLY | os.O_CREAT, 0o644)
-        sync_path(host.directory.root)
-        self._contact_count = 0
+        self._contacts = ContactFile(host.directory)
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
         self._watchdog = Watchdog(host, self._supervisor)
@@ -166,7 +164,7 @@ class Launcher:
                 self._host.workers.listener.close()
             self._history.write(HostStopped())
             self._history.close()
-            os.close(self._contacts)
+            self._contacts.close()
         for number in (signal.SIGINT, signal.SIGTERM):
             self._loop.remove_signal_handler(number)
         if stop is not None and stop.status == "finished":
@@ -289,7 +287,7 @@ class Launcher:
         status = HostStatus(
             term=self._term,
             coordinators=self._heartbeats.get_coordinators() | self._host.read_coordinators(),
-            contact_count=self._contact_count,
+            contact_count=self._contacts.row_count,
             is_busy=self._watchdog.is_busy,
             busy_s=self._watchdog.busy_s,
             suspended_satellites=self._watchdog.suspended,
@@ -411,14 +409,7 @@ class Launcher:
             self._host.coordinators if begin.progress.epoch > self._progress.epoch else ()
         ):
             counters.failures[endpoint] = 0
-        if len(begin.contacts):
-            os.pwrite(
-                self._contacts, begin.contacts.tobytes(), begin.first_contact * CONTACT.itemsize
-            )
-            os.fdatasync(self._contacts)  # the commit of this epoch will refer to these rows
-            self._contact_count = max(
-                self._contact_count, begin.first_contact + len(begin.contacts)
-            )
+        self._contacts.write_rows(begin.first_contact, begin.contacts)
         if not self._host.job.scenario.ground.archive:
             self._stale_releases.add_causes(begin.tag.epoch, begin.stale_releases)
         self._history.write(EpochStarted(begin.tag.term, begin.tag.epoch))

@@ -7,6 +7,8 @@ from orbital_rebalancer.base.system_limits import list_process_limits
 
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
+IN_PROCESS_DESCRIPTORS_PER_SATELLITE = 4
+"""Its directory, its gauge, and the open files of an UnsyncedDisk."""
 DESCRIPTOR_RESERVE = 512
 PROCESS_RESERVE = 16
 """The coordinator, its planner, the launcher's tasks, and the threads of these."""
@@ -22,16 +24,27 @@ def _count_descriptors(satellite_count: int, host_count: int) -> int:
     return descriptor_count * (satellite_count // host_count + 1) + DESCRIPTOR_RESERVE
 
 
+def _describe_descriptor_shortfall(satellite_count: int, descriptor_count: int) -> str | None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit < descriptor_count:
+        return (
+            f"{satellite_count} satellites need {descriptor_count} open files, but `ulimit -Hn` is "
+            f"{hard_limit}"
+        )
+    return None
+
+
+def _raise_descriptor_limit(descriptor_count: int) -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, descriptor_count), hard_limit))
+
+
 def describe_limit_shortfall(satellite_count: int, host_count: int) -> str | None:
     """Return None if the hard limits suffice for one host's share of the satellites."""
     share_count = -(-satellite_count // host_count)
     descriptor_count = _count_descriptors(satellite_count, host_count)
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit < descriptor_count:
-        return (
-            f"{share_count} satellites need {descriptor_count} open files, but `ulimit -Hn` is "
-            f"{hard_limit}"
-        )
+    if shortfall := _describe_descriptor_shortfall(share_count, descriptor_count):
+        return shortfall
     limit = min(list_process_limits(), default=None)
     if limit is not None and limit.available_count < count_processes(share_count):
         return (
@@ -45,8 +58,14 @@ def raise_soft_limits(satellite_count: int, host_count: int) -> None:
     """Raise the limits of open files and processes. Raise InputError if they cannot suffice."""
     if shortfall := describe_limit_shortfall(satellite_count, host_count):
         raise InputError(shortfall)
-    descriptor_count = _count_descriptors(satellite_count, host_count)
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, descriptor_count), hard_limit))
+    _raise_descriptor_limit(_count_descriptors(satellite_count, host_count))
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NPROC)
     resource.setrlimit(resource.RLIMIT_NPROC, (hard_limit, hard_limit))
+
+
+def raise_in_process_limit(satellite_count: int) -> None:
+    """Raise the limit of open files for the in-process engine, or else InputError."""
+    descriptor_count = IN_PROCESS_DESCRIPTORS_PER_SATELLITE * satellite_count + DESCRIPTOR_RESERVE
+    if shortfall := _describe_descriptor_shortfall(satellite_count, descriptor_count):
+        raise InputError(shortfall)
+    _raise_descriptor_limit(descriptor_count)

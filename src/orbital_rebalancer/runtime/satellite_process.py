@@ -3,7 +3,6 @@
 import fcntl
 import os
 import socket
-import sys
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -14,9 +13,6 @@ import msgspec
 
 from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.execution.fault_gate import FaultGate
-from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
-from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
-from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     CallMessage,
@@ -27,27 +23,18 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
     Timeout,
 )
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
-from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import (
-    DiskDamaged,
-    FileDamaged,
-    UnscheduledFault,
-)
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
+from orbital_rebalancer.runtime.contact_file import read_contact_row
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
-from orbital_rebalancer.runtime.gauge_file import GaugeFile
-from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_id
+from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.satellite_node import SatelliteNode
 from orbital_rebalancer.runtime.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.shared_arrays import share_array
-from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
-from orbital_rebalancer.runtime.volatile_file import read_volatile_state
-from orbital_rebalancer.storage.disk import DirectoryDisk
-from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.round import ClientResult, compute_update
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
@@ -63,43 +50,21 @@ _CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
 _FAULT_DECODER = msgspec.msgpack.Decoder(ArmedFaults)
 
 
-class SatelliteProcess:
+class SatelliteProcess(SatelliteNode):
     """The Environment of a real satellite."""
 
     def __init__(self, host: Host, satellite: int, control: socket.socket, is_fresh: bool) -> None:
         job, topology = host.job, host.topology
-        self._host = host
-        self._satellite = satellite
+        super().__init__(host, satellite, HistoryWriter(host.history_path))
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
-        self._history = HistoryWriter(host.history_path)
-        self.record_event = self._history.record
-        self._has_disk_error = False
-        self._disk, self._store = self._recover_store(is_fresh)
-        contacts = os.open(host.directory.contacts, os.O_RDONLY)
-        config = job.build_satellite_config(
-            satellite, lambda index: os.pread(contacts, CONTACT.itemsize, index * CONTACT.itemsize)
-        )
-        stale_releases = StaleReleaseFile(host.stale_releases_path)
-        config = replace(config, read_stale_releases=stale_releases.read_tiles)
-        gauge = GaugeFile(host.directory.root, satellite, get_start_id(host.history_path))
-        self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(job.build_leader_config, 0)
-        if host.workers is not None:
-            compute = partial(host.workers.compute_update, self._compute_update_locally)
-            config = replace(config, compute_update=compute)
         self._trims_heap, self._needs_trim = host.conserves_memory, False
         self._queue = host.training_queue
         if self._queue is not None:
             self._queue.remove_entry(satellite)
-            config = replace(config, share_array=partial(share_array, host.shared_array_directory))
-        state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))
-        machine = SatelliteMachine(config, state.account)
-        self._executor = SatelliteExecutor(
-            machine, self._store, self, satellite, topology.satellite_count, job.has_faults
-        )
-        if must_load_role(job, state):
-            self._executor.load_role(state.parts)
+        contacts = os.open(host.directory.contacts, os.O_RDONLY)
+        self._start_machine(partial(read_contact_row, contacts), is_fresh)
         self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
         self._links = OutboundLinks(
             self._poller,
@@ -108,41 +73,16 @@ class SatelliteProcess:
             host.get_exclusion_count,
         )
         self.send_frame = self._links.queue_frame
-        self._gate: FaultGate | None = None
         self._armed_tag = Tag(0, 0, 0)
 
-    def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
-        job, satellite = self._host.job, self._satellite
-        directory = self._host.directory.get_satellite_directory(satellite)
-        if not directory.exists():
-            self._history.write(DiskDamaged(satellite, "replaced"))
-        disk = DirectoryDisk(directory, self._report_disk_error)
-        record_byte_count = job.dataset.spec.record_byte_count
-        store = TileStore(
-            disk, satellite, record_byte_count, self.record_event, reports_damage=True
-        )
-        try:
-            store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
-        except OSError as error:
-            name = self._host.get_endpoint_name(satellite)
-            if not self._has_disk_error:
-                self._history.record(UnscheduledFault(name, f"cannot open its store: {error}"))
-            print(
-                f"{name} refuses plans until its store opens: {error}", file=sys.stderr, flush=True
-            )
-        self._history.flush()
-        return disk, store
-
-    def _report_disk_error(self, name: str, error: OSError) -> None:
-        """Record and print only the first error, since a failing disk repeats it."""
-        if not self._has_disk_error:
-            self._has_disk_error, host, satellite = True, self._host, self._satellite
-            self._history.write(FileDamaged(satellite, name, str(error.strerror)))
-            path = host.directory.get_satellite_directory(satellite) / name
-            message = (
-                f"{host.get_endpoint_name(satellite)} had a disk error: {path}: {error.strerror}"
-            )
-            print(message, file=sys.stderr, flush=True)
+    def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
+        host = self._host
+        if host.workers is not None:
+            compute = partial(host.workers.compute_update, self._compute_update_locally)
+            config = replace(config, compute_update=compute)
+        if self._queue is not None:
+            config = replace(config, share_array=partial(share_array, host.shared_array_directory))
+        return config
 
     def serve_events(self) -> None:
         """Process events until the process is killed."""
@@ -207,12 +147,6 @@ class SatelliteProcess:
         self._history.flush()  # the notification may end the attempt, and then this process
         self._control.send(encode(notification))
 
-    def admit_effect(self, effect: Effect) -> bool:
-        if self._gate is None:
-            return True
-        self._disk.is_full = self._gate.is_disk_full(effect)
-        return self._gate.admit_effect(effect)
-
     def _read_control(self) -> None:
         message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
         if not isinstance(message, Probe):
@@ -220,9 +154,7 @@ class SatelliteProcess:
         elif message.action == "sync_disk":
             self._store.test_disk()
         elif message.action == "verify_store":
-            self._store.verify_disk()
-            self._store.scrub_journal()
-            self._history.flush()
+            self.verify_store()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = MESSAGE_DECODER.decode(frame)

@@ -10,6 +10,11 @@ from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 
 
+def name_start_cause(host_index: int, start_id: int) -> str:
+    """Return the key in BeginEpoch.stale_releases for one start of a host."""
+    return f"start-{host_index}-{start_id}"
+
+
 class StaleReleaseFile:
     """Holds the result of SatelliteConfig.read_stale_releases."""
 

@@ -36,6 +36,23 @@ MAX_HANDOVER_BYTES = 2**29
 """The most that is left in etcd for a host 0 that is absent at the end of the job."""
 
 
+def verify_log_version(store: TensorStore, log_version: int) -> None:
+    """Raise ConflictError if a stored file proves that a later version was committed."""
+    for match in filter(None, map(FILE_NAME_PATTERN.match, store.list_files())):
+        if int(match[1]) > log_version + 1:
+            raise ConflictError(
+                f"tensors/{match[0]} exists, but the log is at version {log_version}"
+            )
+
+
+def write_tensor_files(store: TensorStore, effect: StoreTensors) -> None:
+    try:
+        store.remove_obsolete_files(effect.retained)
+        store.write_files(effect.files)
+    except OSError as error:
+        raise InfeasibleError(f"cannot write to {store.directory}: {error}") from error
+
+
 class TensorReplicator:
     """Stores each file on a majority of the hosts, so every leader's quorum contains a copy."""
 
@@ -50,12 +67,7 @@ class TensorReplicator:
         self._requests: dict[int, asyncio.Task[bool]] = {}
 
     def verify_log_version(self, log_version: int) -> None:
-        """Raise ConflictError if a stored file proves that a later version was committed."""
-        for match in filter(None, map(FILE_NAME_PATTERN.match, self._store.list_files())):
-            if int(match[1]) > log_version + 1:
-                raise ConflictError(
-                    f"tensors/{match[0]} exists, but the log is at version {log_version}"
-                )
+        verify_log_version(self._store, log_version)
 
     async def load_file(self, name: str) -> bytes | None:
         """Return an intact copy of name, or None once all hosts have answered or timed out."""
@@ -79,12 +91,8 @@ class TensorReplicator:
 
     async def store_files(self, effect: StoreTensors) -> None:
         """Return once effect.files are durable on a majority of the hosts."""
-        try:
-            with self._waits.enter_wait(Wait.DISK, sum(map(len, effect.files.values()))):
-                self._store.remove_obsolete_files(effect.retained)
-                self._store.write_files(effect.files)
-        except OSError as error:
-            raise InfeasibleError(f"cannot write to {self._store.directory}: {error}") from error
+        with self._waits.enter_wait(Wait.DISK, sum(map(len, effect.files.values()))):
+            write_tensor_files(self._store, effect)
         if self._host_count > 1:
             with self._waits.enter_wait(Wait.REPLICATION) as deadline:
                 holders = await self._replicate_files(effect, deadline)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.facts import StoppingLimits
 from orbital_rebalancer.scenario.schema import Scenario
@@ -81,6 +82,7 @@ class Deployment:
     credentials: Credentials | None = None
     log_id: str = ""
     """The key of the log in etcd. While it is empty, open_log follows run_name."""
+    engine: Engine = "processes"
 
     def open_log(
         self, scenario: Scenario, sqlite_path: Path, timeout_s: float | None = None

@@ -3,7 +3,6 @@
 Only the job's scheduled faults occur, so the log equals that of a run on real processes.
 """
 
-from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from itertools import pairwise
@@ -14,8 +13,8 @@ from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.execution.fault_collector import FaultCollector
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
+from orbital_rebalancer.execution.in_process_loop import InProcessLoop, SatelliteEvent
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import (
@@ -25,15 +24,9 @@ from orbital_rebalancer.execution.volatile_state import (
     recover_saved_state,
 )
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
-    MESSAGE_DECODER,
     CallMessage,
     Message,
-    Notification,
-    Tick,
-    TickDone,
-    Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -81,30 +74,26 @@ class _Satellite(MemoryGauge):
         return self.gate.admit_effect(effect)
 
 
-class InProcessCluster:
-    """Delivers all frames and timeouts in sending order.
+class InProcessCluster(InProcessLoop):
+    """Keeps the log, the history and the disks in memory.
 
     leader_overrides replaces fields of the job's LeaderConfig.
     """
 
     def __init__(self, job: Job, **leader_overrides: Any) -> None:
-        self.job, self.log, self.tensors = job, MemoryLog(), MemoryTensors()
-        self.leader_config = replace(job.build_leader_config(0), **leader_overrides)
+        super().__init__(job, MemoryLog(), replace(job.build_leader_config(0), **leader_overrides))
+        self.tensors = MemoryTensors()
         segments, checksum_sums = render_initial_segments(job)
         self.events: list[HistoryEvent] = [
             HostStarted(FORMAT_VERSION, 0, 0, len(segments), checksum_sums)
         ]
-        self.notifications: list[Notification] = []
-        """The conflicts and delivery failures so far."""
         self.rewrite_message: Callable[[int, Message], Message] = lambda _, message: message
         """Applied to each (endpoint, message) before its delivery."""
-        self._deliveries: deque[tuple[int, bytes | Timeout | Tick]] = deque()
         self._schedule = self._build_fault_schedule(None)
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._collector = FaultCollector(job.world.node_names)
         self._killed: set[int] = set()
         self._volatile_states: dict[int, VolatileState] = {}
-        self._begun_plans: set[tuple[int, int]] = set()
         self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
         self.disks = [node.disk for node in self._nodes]
         self.satellites = [self.start_satellite(index) for index in range(len(segments))]
@@ -130,39 +119,10 @@ class InProcessCluster:
             executor.load_role(state.parts)
         return executor
 
-    def start_leader(self) -> None:
-        """Replace the leader with one of the next term, which replays the log."""
-        term = self.log.acquire_term(self.log.get_leadership().term, "driver")
-        assert term is not None
-        self.leader = Leader(self.leader_config, term)
-        self._executor = LeaderExecutor(self, self.log, term, len(self._nodes), self.job.has_faults)
-        self._effect: effects.Effect | None = None
-        self._effect_result: Any = None
-        self._leader_fault: Fault | None = None
-        self._handler = self.leader.run(entry.payload for entry in self.log.read_entries())
-
     def run_until_epoch(self, epoch: int) -> None:
         """Run until epoch is committed or the job has finished."""
         while (self._effect or self.leader.committed.epoch < epoch) and self.run_step():
             pass
-
-    def run_step(self) -> bool:
-        """Execute one effect of the coordinator, or one delivery. False once the job has ended."""
-        if self._effect is None:
-            try:
-                self._effect = self._handler.send(self._effect_result)
-            except StopIteration:
-                return False
-        self._effect_result = result = self._execute_leader_effect(self._effect)
-        if result is None and isinstance(self._effect, effects.ReceiveEvent):
-            self._deliver_next()
-            return True
-        self._effect = None
-        is_repeat = isinstance(result, effects.AttemptConditions) and result.may_have_started
-        is_due = is_repeat or isinstance(result, effects.DeadlinePassed)
-        if is_due and self._leader_fault is not None and self._leader_fault.kind == "crash":
-            self.start_leader()
-        return True
 
     def restart_job(self) -> None:
         """Kill every node, and start them as `resume` does."""
@@ -192,26 +152,16 @@ class InProcessCluster:
             self.tensors.archive,
         )
 
-    def _execute_leader_effect(self, effect: effects.Effect) -> Any:
-        match effect:
-            case effects.StoreTensors():
-                self.tensors.store_files(effect)
-            case effects.LoadTensors():
-                return self.tensors.files.get(effect.name)
-            case effects.BeginAttempt() | effects.AdvanceClock():
-                return self._begin_attempt(effect)
-            case effects.ReceiveEvent():
-                return self._executor.poll_event()
-            case effects.RunInBackground() | effects.JoinBackground():
-                pass
-            case _:
-                return self._executor.execute_effect(effect)
-        return None
+    def _store_tensors(self, effect: effects.StoreTensors) -> None:
+        self.tensors.store_files(effect)
+
+    def _load_tensors(self, name: str) -> bytes | None:
+        return self.tensors.files.get(name)
 
     def _begin_attempt(
         self, effect: effects.BeginAttempt | effects.AdvanceClock
     ) -> effects.AttemptConditions:
-        (term, epoch, attempt), count = effect.tag, len(self._nodes)
+        (term, epoch, _), count = effect.tag, len(self._nodes)
         faults = list_attempt_faults(self.job, effect)
         boundary = self._schedule.begin_attempt(
             epoch, *effect.interval_s, faults, effect.is_led_by_ground, effect.charged_until_s
@@ -227,12 +177,7 @@ class InProcessCluster:
             self.satellites[satellite] = self.start_satellite(satellite)
         for satellite, node in enumerate(self._nodes):
             node.gate = FaultGate(boundary.armed, satellite, count)
-        self._executor.begin_attempt(effect.tag)
-        self._executor.gate = FaultGate(boundary.armed, None, count)
-        self._executor.timeline = self._schedule.build_timeline(count)
-        self._executor.down_satellites = boundary.dead | boundary.paused
-        self._leader_fault, is_repeat = boundary.leader_fault, (epoch, attempt) in self._begun_plans
-        self._begun_plans.add((epoch, attempt))
+        is_repeat = self._prepare_leader(effect.tag, boundary, self._schedule.build_timeline(count))
         return effects.AttemptConditions(boundary.outage_s, is_repeat, self._collector.faults)
 
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
@@ -252,38 +197,16 @@ class InProcessCluster:
         if in_memory is not None:
             self._volatile_states[satellite] = VolatileState(in_memory, read_saved_state(disk))
 
-    def _deliver_next(self) -> None:
-        if not self._deliveries:
-            raise TimeoutError(f"the leader awaits a report; notifications: {self.notifications}")
-        endpoint, delivery = self._deliveries.popleft()
-        if endpoint in self._executor.down_satellites:
-            return
-        if not isinstance(delivery, bytes):
-            self._deliver_event(endpoint, delivery)
-            return
-        message = MESSAGE_DECODER.decode(delivery)
-        if not isinstance(message, CallMessage):
-            message = self.rewrite_message(endpoint, message)
-        if endpoint < len(self.satellites):
-            self._deliver_event(endpoint, message)
-        else:
-            self._executor.add_event(message)
+    def _decode_frame(self, endpoint: int, frame: bytes) -> Message | CallMessage:
+        message = super()._decode_frame(endpoint, frame)
+        if isinstance(message, CallMessage):
+            return message
+        return self.rewrite_message(endpoint, message)
 
-    def _deliver_event(self, satellite: int, event: Message | CallMessage | Timeout | Tick) -> None:
+    def _deliver_event(self, satellite: int, event: SatelliteEvent) -> None:
         self.satellites[satellite].handle_event(event)
         if self.satellites[satellite].machine.needs_training:
             self.satellites[satellite].train()
-
-    def send_frame(self, endpoint: int, frame: bytes) -> None:
-        self._deliveries.append((endpoint, frame))
-
-    def send_notification(self, notification: Notification) -> None:
-        if isinstance(notification, Timeout | Tick):
-            self._deliveries.append((notification.satellite, notification))
-            return
-        self._executor.add_event(notification)
-        if not isinstance(notification, TickDone):
-            self.notifications.append(notification)
 
     def record_event(self, event: HistoryEvent) -> None:
         self.events.append(event)
