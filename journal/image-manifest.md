@@ -36,5 +36,10 @@ images from the training rows would break both "the split is kept" and "each tra
 has no range, so moving one unsampled image from `train` to `test` would go unnoticed. All ids would add 8 MB per million images to
 every model version. The file instead has hashes of the training set and of the held-out set. If either is unchanged, nothing can leak.
 
+**A function as the source runs once, in a forked process, and its images go to a temporary file.** Decoding reads an image up
+to three times, in forked workers. Indexing the user's data set there would exclude generators, repeat random transforms, and fork
+the state of libraries such as HDF5 and PyTorch. With the file, the cache key can be the hash of the images, so a stale entry is
+impossible. The cost is that every new run calls the function, on one core, and needs disk space for the source's pixels.
+
 **A region's accuracy** is the mean recall of the classes that the region has. With all classes, a desert would get a recall of 0
 for forests. The summary also has each region's image and class counts, because regions are not equally difficult.

@@ -187,9 +187,12 @@ def test_rows_without_placement_follow_the_skew(rows, write_scenario, omitted):
 
 def test_keys_that_the_manifest_replaces_are_named(rows, write_scenario):
     scenario = write_scenario(rows, skew="iid", split_seed=3)
-    notices = "".join(list_unused_key_notices(scenario, build_world(scenario)))
+    columns = load_dataset(scenario).manifest_columns
+    notices = "".join(list_unused_key_notices(scenario, build_world(scenario), columns))
     for key in ("data.skew", "data.split_seed", "data.tiles_per_satellite"):
         assert key in notices
+        with pytest.raises(InputError, match=f"{key} has no effect"):
+            require_used_keys([key], [scenario])
     scenario = write_scenario(rows, ["satellite", "split"], skew="iid", split_seed=3)
     require_used_keys(["data.skew", "data.split_seed"], [scenario])
 

@@ -3,6 +3,7 @@
 import csv
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -36,6 +37,15 @@ pilot = false
 policy = "full"
 [faults]
 schedule = "faults.csv"
+"""
+SOURCE_MODULE = """
+import csv, pathlib
+
+ROOT = pathlib.Path(__file__).parent
+ROWS = list(csv.DictReader((ROOT / "manifest.csv").read_text().splitlines()))
+
+def load_images():
+    return [row | {"path": ROOT / "images" / row["path"]} for row in ROWS]
 """
 REGIONS = ("north", "=<b>south")
 
@@ -79,8 +89,9 @@ def test_a_resumed_run_restores_tiles_without_the_manifest_and_images(project):
     assert summary["test_region_image_counts"] == dict(zip(REGIONS, [16, 8], strict=True))
 
 
-def test_a_grid_repeats_a_run_only_after_the_manifest_has_changed(tmp_path):
-    path = write_project(tmp_path)
+@pytest.mark.parametrize("is_function", [False, True])
+def test_a_grid_repeats_a_run_only_after_the_manifest_has_changed(tmp_path, is_function):
+    path = (write_function_project if is_function else write_project)(tmp_path)
 
     def compare_policies():
         options = "--policies=none", "--seeds=1", "--output", tmp_path / "grid"
@@ -116,3 +127,30 @@ def test_a_region_has_the_mean_recall_of_its_own_classes():
         "test_region_class_counts": {"a": 2, "b": 1},
     }
     assert summarize_regions(np.array([""] * 5), labels, labels) == {}
+
+
+def write_function_project(directory):
+    (directory / "my_images.py").write_text(SOURCE_MODULE)
+    path = write_project(directory)
+    path.write_text(
+        SCENARIO.replace('"images"\nmanifest = "manifest.csv"', '"my_images:load_images"')
+    )
+    return path
+
+
+def test_resume_does_not_call_the_source_function(tmp_path):
+    run_command(
+        "run", write_function_project(tmp_path), "--output", tmp_path / "run", exit_status=3
+    )
+    expected = extend_copy(tmp_path / "run", 30)
+    shutil.rmtree(tmp_path / "images")
+    for name in ("manifest.csv", "my_images.py"):
+        (tmp_path / name).unlink()
+    assert extend_run(tmp_path / "run", 30)[0] == expected
+
+
+def test_the_example_source_reaches_its_target(tmp_path):
+    path = Path(__file__).parents[2] / "examples/custom_source.toml"
+    summary = run_json_command("run", path, "--output", tmp_path / "run", "--check")
+    assert (summary["verdict"], summary["tile_count"]) == ("passed", 1600)
+    assert summary["test_region_accuracies"].keys() == {"east", "west"}

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -37,6 +37,7 @@ from orbital_rebalancer.datasets.images import (
     stack_images,
 )
 from orbital_rebalancer.datasets.layout import summarize_names
+from orbital_rebalancer.datasets.source_function import open_source_function
 from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.datasets.sources import list_directory, open_manifest_source, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -54,6 +55,7 @@ from orbital_rebalancer.datasets.units import (
     describe_class_units,
     describe_mixed_units,
 )
+from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
 FORMAT_VERSION = 18
@@ -99,6 +101,7 @@ class Dataset:
     """With a manifest, the training image of each tile id. Otherwise a tile is a random crop."""
     test_regions: NDArray[np.str_] | None = None
     """The region of each test tile, or "". None if the manifest has no regions."""
+    manifest_columns: tuple[str, ...] = ()
 
 
 class _StoredDataset(msgspec.Struct):
@@ -127,8 +130,14 @@ def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> 
 
     initial_ranges is passed to split_images.
     """
-    manifest = _read_manifest(scenario.data)
-    key = _compute_cache_key(scenario.data, initial_ranges)
+    with _open_manifest(scenario.data) as manifest:
+        return _load_cached_dataset(scenario.data, manifest, initial_ranges)
+
+
+def _load_cached_dataset(
+    data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
+) -> Dataset:
+    key = _compute_cache_key(data, initial_ranges)
     if manifest is not None:  # The placement and the regions are not cached.
         splits = None if manifest.splits is None else manifest.splits.tobytes()
         key = xxh3_128_hexdigest(
@@ -145,20 +154,22 @@ def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> 
             content = np.memmap(path, mode="r").data
             if content[:_DIGEST_BYTES] == xxh3_128_digest(content[_DIGEST_BYTES:]):
                 return _decode_dataset(content[_DIGEST_BYTES:], manifest)
-        payload = _build_cache_record(scenario.data, manifest, initial_ranges)
+        payload = _build_cache_record(data, manifest, initial_ranges)
         reserve_space(entry, len(payload))
         publish_file(path, (xxh3_128_digest(payload), payload))
     return _decode_dataset(memoryview(payload), manifest)
 
 
-def _read_manifest(data: DataSettings) -> ImageManifest | None:
-    return read_image_manifest(data.manifest) if data.manifest else None
+def _open_manifest(data: DataSettings) -> AbstractContextManager[ImageManifest | None]:
+    if is_source_function(data.source):
+        return open_source_function(data.source)
+    return nullcontext(read_image_manifest(data.manifest) if data.manifest else None)
 
 
 def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> str:
     """Hash the settings and the name, size and change times of every source file."""
     versions = []
-    if data.source != "synthetic":
+    if data.source != "synthetic" and not is_source_function(data.source):
         source = Path(data.source)
         for name in ["/" + name for name in list_directory(source)] if source.is_dir() else [""]:
             try:
@@ -211,6 +222,7 @@ def _decode_dataset(payload: memoryview, manifest: ImageManifest | None) -> Data
         notices=manifest.notices + dataset.notices,
         manifest_rows=(manifest, np.frombuffer(record.training_rows, "<i8")),
         test_regions=test_regions,
+        manifest_columns=manifest.columns,
     )
 
 
@@ -262,8 +274,9 @@ def find_split_seeds(data: DataSettings, spec: TileSpec, seeds: Iterable[int]) -
 
     data has the default tiles or split_by_tile, so the split follows the hashes of its own images.
     """
-    manifest = _read_manifest(data)
-    source = _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
+    with _open_manifest(data) as manifest:
+        is_synthetic = data.source == "synthetic"
+        source = _generate_source(data) if is_synthetic else _read_source(data, manifest)
     is_8_bit = source.images.dtype == np.uint8
     if is_8_bit != (spec.source_ranges is None) or source.images.shape[3] != spec.band_count:
         return
@@ -378,9 +391,10 @@ def _list_classes(data: DataSettings, labels: Sequence[str], notices: list[str])
     # Numeric names sort by value, so that label 10 follows label 9.
     names = sorted(set(labels), key=lambda name: (len(name) if name.isdecimal() else 0, name))
     if not 2 <= len(names) <= MAX_CLASS_COUNT:
+        form = "in label" if data.has_manifest else "laid out as CLASS/IMAGE"
         cause = (
             f"{data.manifest or data.source}: found {len(names)} classes with images; expected 2 "
-            f"to {MAX_CLASS_COUNT}, {'in label' if data.manifest else 'laid out as CLASS/IMAGE'}"
+            f"to {MAX_CLASS_COUNT}, {form}"
         )
         raise InputError("\n  ".join([cause, *notices]))
     return tuple(names)

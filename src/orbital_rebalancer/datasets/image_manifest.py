@@ -12,6 +12,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.notices import format_column_notice
+from orbital_rebalancer.datasets.source_image import SourceImage
 from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
 from orbital_rebalancer.scenario.tables import fold_name, read_table
 
@@ -39,6 +40,7 @@ class ImageManifest:
     """The file or function, for messages."""
     describe_row: Callable[[int], str]
     paths: list[str]
+    """For a function's items, the hashes of the images instead."""
     labels: list[str]
     splits: IntArray | None
     """Indices into SPLIT_NAMES."""
@@ -47,6 +49,9 @@ class ImageManifest:
     """[row, (latitude, longitude)]."""
     regions: list[str] | None
     notices: tuple[str, ...]
+    columns: tuple[str, ...]
+    read_image: Callable[[int], SourceImage] | None = None
+    """Returns the image of a function's item."""
 
     def reject_row(self, row_index: int, cause: str) -> NoReturn:
         raise InputError(f"{self.describe_row(row_index)}: {cause}")
@@ -110,6 +115,7 @@ def build_image_manifest(
         coordinates_deg,
         _unify_spellings(texts["region"]) if "region" in texts else None,
         notices,
+        (*texts, *coordinates),
     )
     if "" in manifest.labels:
         manifest.reject_row(manifest.labels.index(""), "label has no value: expected a class name.")

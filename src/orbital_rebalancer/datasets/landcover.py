@@ -10,7 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.datasets.image_manifest import has_placement_columns, list_manifest_columns
+from orbital_rebalancer.datasets.image_manifest import has_placement_columns
 from orbital_rebalancer.datasets.sources import list_unused_array_notices, read_npz
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import DataSettings
@@ -42,11 +42,11 @@ DEFAULT_MAPPING: Mapping[str, str | _Weights] = {
 """IGBP class to EuroSAT classes, by relative weight. A modelling assumption, not a measurement."""
 
 
-def list_landcover_notices(data: DataSettings) -> list[str]:
+def list_landcover_notices(data: DataSettings, manifest_columns: Sequence[str] = ()) -> list[str]:
     """Name the unused arrays of data.landcover, if the label counts were derived from it."""
     if data.skew != "ground_track" or data.label_counts is not None or data.landcover is None:
         return []
-    if data.manifest and has_placement_columns(list_manifest_columns(data.manifest)):
+    if has_placement_columns(manifest_columns):
         return []
     return list_unused_array_notices(Path(data.landcover), ARRAY_NAMES)
 

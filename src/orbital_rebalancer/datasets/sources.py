@@ -101,6 +101,11 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
 @contextmanager
 def open_manifest_source(source: Path, manifest: ImageManifest) -> Iterator[ImageListing]:
     """Like open_source, but list one image for each row of manifest."""
+    if read_item := manifest.read_image:
+        rows = range(len(manifest.labels))
+        readers = [ImageReader(manifest.describe_row(row), partial(read_item, row)) for row in rows]
+        yield ImageListing(readers, manifest.labels)
+        return
     with _open_entries(source) as (names, read_entry):
         visible_names, readers = set(names), []
         for row, path in enumerate(manifest.paths):

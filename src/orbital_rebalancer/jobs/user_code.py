@@ -12,7 +12,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.jobs.libraries import is_installed, is_library_file
-from orbital_rebalancer.scenario.imports import is_import_path, list_search_directories
+from orbital_rebalancer.scenario.imports import (
+    is_import_path,
+    is_source_function,
+    list_search_directories,
+)
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
@@ -35,7 +39,9 @@ class UserCode(NamedTuple):
 def list_root_modules(scenario: Scenario) -> list[str]:
     """Return the modules that the scenario names."""
     values = get_values(scenario)
-    return [values[key].partition(":")[0] for key in IMPORT_KEYS if is_import_path(values[key])]
+    import_paths = [values[key] for key in IMPORT_KEYS if is_import_path(values[key])]
+    import_paths += filter(is_source_function, [scenario.data.source])
+    return [import_path.partition(":")[0] for import_path in import_paths]
 
 
 def list_installed_package_prefixes(module_paths: dict[str, Path]) -> tuple[str, ...]:

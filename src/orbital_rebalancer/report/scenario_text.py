@@ -17,8 +17,8 @@ def list_job_properties(scenario: Scenario, summary: Mapping[str, Any]) -> list[
         format_count(summary["satellite_count"], "satellite"),
         format_count(summary["tile_count"], "tile"),
         f"images {Path(data.source).name}",
-        f"manifest {Path(data.manifest).name}"
-        if data.manifest
+        f"manifest {Path(data.manifest or data.source).name}"
+        if data.has_manifest
         else f"label counts {Path(data.label_counts).name}"
         if data.label_counts
         else f"skew {data.skew}",

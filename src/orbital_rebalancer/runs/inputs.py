@@ -136,14 +136,14 @@ class Inputs:
             *self.world.notices,
             *format_column_notice(schedule, unknown_columns),
             *self.dataset.notices,
-            *list_landcover_notices(self.scenario.data),
+            *list_landcover_notices(self.scenario.data, self.dataset.manifest_columns),
             *self.trainer.notices,
             *list_initial_split_notices(self.scenario),
             *absent_class_notices,
             *list_prediction_notices(
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration
             ),
-            *list_unused_key_notices(self.scenario, self.world),
+            *list_unused_key_notices(self.scenario, self.world, self.dataset.manifest_columns),
             *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
         )
 

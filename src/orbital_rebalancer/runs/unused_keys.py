@@ -46,8 +46,8 @@ def require_used_keys(names: Iterable[str], scenarios: Iterable[Scenario]) -> No
         if causes.keys() & _FLEET_KEYS and (settings.contacts or settings.overrides):
             fleet = load_topology(scenario, [])
             rules += _apply_fleet_rules(scenario, fleet.satellite_names, fleet.orbits is not None)
-        if causes.keys() & {*_SPLIT_KEYS, *_PLACEMENT_KEYS}:
-            rules += _apply_manifest_rules(scenario)
+        if scenario.data.manifest and causes.keys() & {*_SPLIT_KEYS, *_PLACEMENT_KEYS}:
+            rules += _apply_manifest_rules(list_manifest_columns(scenario.data.manifest))
         values = get_values(scenario)
         causes = {
             name: cause
@@ -59,12 +59,14 @@ def require_used_keys(names: Iterable[str], scenarios: Iterable[Scenario]) -> No
         raise InputError(f"{name} has no effect on the run, because {cause}.")
 
 
-def list_unused_key_notices(scenario: Scenario, world: World) -> list[str]:
+def list_unused_key_notices(
+    scenario: Scenario, world: World, manifest_columns: Sequence[str] = ()
+) -> list[str]:
     """Return a notice for the keys that differ from their defaults, but have no effect."""
     values, satellite_names = get_values(scenario), world.node_names[: world.satellite_count]
     rules = (
         *_apply_setting_rules(scenario),
-        *_apply_manifest_rules(scenario),
+        *_apply_manifest_rules(manifest_columns),
         *_apply_fleet_rules(scenario, satellite_names, world.orbits is not None),
     )
     return [
@@ -89,11 +91,15 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
     else:
         key = "links.terminal_count" if links.pattern == "rings" else "links.cross_plane_share"
         yield [key], f'links.pattern is "{links.pattern}"'
-    if data.manifest:
+    if data.has_manifest:
         keys = ["data.tiles_per_satellite", "data.plane_images", "data.class_depth"]
-        yield keys, "each training row of data.manifest is one tile"
+        yield keys, "each training row of the manifest is one tile"
     if data.label_counts:
-        keys = ["data.skew", *["data.tiles_per_satellite"] * (not data.manifest), *_SKEWS_BY_KEY]
+        keys = [
+            "data.skew",
+            *["data.tiles_per_satellite"] * (not data.has_manifest),
+            *_SKEWS_BY_KEY,
+        ]
         yield keys, "data.label_counts supplies the tiles of every satellite"
     else:
         keys = [key for key, skews in _SKEWS_BY_KEY.items() if data.skew not in skews]
@@ -118,12 +124,11 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield keys, "faults.random_per_epoch is 0"
 
 
-def _apply_manifest_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
-    columns = list_manifest_columns(scenario.data.manifest) if scenario.data.manifest else []
+def _apply_manifest_rules(columns: Sequence[str]) -> Iterator[tuple[list[str], str]]:
     if "split" in columns:
-        yield _SPLIT_KEYS, "data.manifest has the column split"
+        yield _SPLIT_KEYS, "the manifest has the column split"
     if has_placement_columns(columns):
-        yield _PLACEMENT_KEYS, "data.manifest places the tiles"
+        yield _PLACEMENT_KEYS, "the manifest places the tiles"
 
 
 def _apply_fleet_rules(

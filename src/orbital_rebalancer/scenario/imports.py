@@ -5,6 +5,7 @@ import importlib
 import itertools
 import os
 import pkgutil
+import re
 import sys
 import traceback
 from collections.abc import Iterable, Iterator
@@ -20,6 +21,11 @@ BUILTIN_POLICY_PREFIXES = ("fraction:", "floor:", "table:")
 def is_import_path(value: str) -> bool:
     """Return whether a model, policy or predictor value has the form package.module:name."""
     return ":" in value and not value.startswith(BUILTIN_POLICY_PREFIXES)
+
+
+def is_source_function(source: str) -> bool:
+    """Return whether data.source has the form package.module:name. A path may have a colon too."""
+    return re.fullmatch(r"\w[\w.]*:\w+", source) is not None
 
 
 class _AddedDirectory(str):

@@ -10,7 +10,11 @@ import msgspec
 import tomli_w
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.scenario.imports import extend_import_path, is_import_path
+from orbital_rebalancer.scenario.imports import (
+    extend_import_path,
+    is_import_path,
+    is_source_function,
+)
 from orbital_rebalancer.scenario.keys import (
     flatten_tables,
     get_values,
@@ -162,7 +166,8 @@ def _convert_variants(tables: Any, base_directory: Path) -> dict[str, dict[str, 
 
 
 def _has_import_path(values: Mapping[str, Any]) -> bool:
-    return any(is_import_path(values.get(name, "")) for name in IMPORT_KEYS)
+    has_plugin = any(is_import_path(values.get(name, "")) for name in IMPORT_KEYS)
+    return has_plugin or is_source_function(values.get("data.source", ""))
 
 
 def _build_scenario(

@@ -8,6 +8,7 @@ from urllib.parse import unquote_to_bytes
 
 import msgspec
 
+from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.keys import get_keys, get_values, nest_values
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -34,7 +35,9 @@ def map_value_paths(name: str, value: Any, convert: Callable[[str], str]) -> Any
     """Apply convert to each path in the value of key name."""
     if name == "planner.policy" and value.startswith(TABLE_PREFIX):
         return TABLE_PREFIX + convert(value.removeprefix(TABLE_PREFIX))
-    if not get_keys()[name].is_path or not value or (name, value) == ("data.source", "synthetic"):
+    if not get_keys()[name].is_path or not value:
+        return value
+    if name == "data.source" and (value == "synthetic" or is_source_function(value)):
         return value
     return convert(value) if isinstance(value, str) else tuple(map(convert, value))
 

@@ -8,6 +8,8 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 from msgspec import Meta, Struct, field
 
+from orbital_rebalancer.scenario.imports import is_source_function
+
 SPLIT_TILE_SIZE = 16
 """The pixels at this tile size decide an image's split."""
 MAX_SATELLITE_COUNT = 100_000
@@ -168,7 +170,7 @@ class DataSettings(Section, frozen=True):
     """The images and their distribution over the satellites."""
 
     source: Annotated[
-        str, describe_file('"synthetic", or a directory of class directories, a zip or an NPZ.')
+        str, describe_file('"synthetic", a directory, a zip, an NPZ, or "package.module:name".')
     ] = "synthetic"
     manifest: Annotated[
         str | None, describe_file("A table of the images in `source`. A training row is one tile.")
@@ -224,6 +226,11 @@ class DataSettings(Section, frozen=True):
     plane_images: Annotated[
         bool, describe_key("Give each orbital plane its own source images.")
     ] = False
+
+    @property
+    def has_manifest(self) -> bool:
+        """Whether each training image is one tile. A function's items are its manifest."""
+        return bool(self.manifest) or is_source_function(self.source)
 
     @property
     def has_custom_tiles(self) -> bool:

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.imports import is_import_path, is_source_function
 from orbital_rebalancer.scenario.keys import (
     Key,
     describe_type,
@@ -111,7 +111,8 @@ def validate_scenario(scenario: Scenario) -> None:
     if constellation.contacts is None and not scenario.ground.stations:
         raise InputError("ground.stations is empty: expected at least one ground station.")
     data = scenario.data
-    if data.manifest and (data.source == "synthetic" or data.source.lower().endswith(".npz")):
+    has_no_files = data.source == "synthetic" or is_source_function(data.source)
+    if data.manifest and (has_no_files or data.source.lower().endswith(".npz")):
         raise InputError(
             f"data.source = {data.source!r}: with data.manifest, expected the directory or zip "
             "that its paths are relative to."
@@ -169,6 +170,8 @@ def get_input_paths(scenario: Scenario) -> dict[str, str]:
     """Return the files and directories that scenario reads, by key."""
     values = get_values(scenario)
     paths = {name: values[name] for name, key in get_keys().items() if key.is_path}
+    if is_source_function(scenario.data.source):
+        del paths["data.source"]
     if (initial_model := scenario.training.initial_model) and os.path.isdir(initial_model):
         paths["training.initial_model"] = os.path.join(initial_model, "model.safetensors")
     if scenario.planner.policy.startswith(TABLE_PREFIX):

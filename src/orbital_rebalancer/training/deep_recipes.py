@@ -124,7 +124,7 @@ def should_freeze_statistics(scenario: Scenario, layout: ParameterLayout) -> boo
     """Return whether BatchNorm trains with its running statistics. Only "auto" chooses that."""
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
     data = scenario.data
-    is_skewed = data.skew != "iid" or bool(data.label_counts or data.manifest)
+    is_skewed = data.skew != "iid" or data.label_counts is not None or data.has_manifest
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
     is_chosen = scenario.training.algorithm == "auto"
     return is_chosen and layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
