@@ -34,7 +34,6 @@ def test_defaults_equal_the_reference_scenario():
     assert {name for name in lab if lab[name] != defaults[name]} == {
         "data.source",
         "import_directories",
-        "input_files",
         "links.max_contact_s",
     }
 
