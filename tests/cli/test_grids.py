@@ -13,11 +13,13 @@ def get_result_times(directory):
     return {path: path.stat().st_mtime_ns for path in directory.glob("runs/*/result.json")}
 
 
-def test_killed_sweep_leaves_no_process_and_resumes(tmp_path):
+@pytest.mark.parametrize(("engine", "min_count"), [("processes", 17), ("in-process", 2)])
+def test_killed_sweep_leaves_no_process_and_resumes(tmp_path, engine, min_count):
     arguments = ["sweep", *QUICK_OPTIONS, "--vary", "seed=1,2", "--jobs", 1, "--output", tmp_path]
+    arguments += ["--engine", engine]
     with start_command(*arguments) as process:
         wait_until(lambda: get_result_times(tmp_path) or process.poll() is not None)
-        wait_until(lambda: len(psutil.Process(process.pid).children(recursive=True)) > 16)
+        wait_until(lambda: len(psutil.Process(process.pid).children(recursive=True)) >= min_count)
         children = psutil.Process(process.pid).children(recursive=True)
         process.kill()
     wait_until(lambda: not any(map(is_alive, children)))

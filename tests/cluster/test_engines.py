@@ -3,6 +3,7 @@
 import json
 import signal
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from cli_runner import QUICK_OPTIONS, is_alive, run_command, run_json_command, wait_until
@@ -10,6 +11,7 @@ from cluster_support import ORBIT_SETTINGS, SCENARIO, build_options, get_outcome
 
 import orbital_rebalancer
 from orbital_rebalancer.base.engines import ENGINES
+from orbital_rebalancer.runs.run import choose_engine
 from orbital_rebalancer.runtime.unsynced_files import MARKER_NAME
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -151,13 +153,24 @@ def test_api_extends_a_run_and_its_readers_work(tmp_path, reference):
     assert (directory / "report.html").is_file()
 
 
-def test_grid_reuses_the_cells_of_the_other_engine(tmp_path):
+def test_grid_runs_in_process_by_default_and_reuses_cells_with_either_engine(tmp_path):
     arguments = ["sweep", *QUICK_OPTIONS, "--output", tmp_path / "grid"]
-    run_command(*arguments, "--seeds", "0", "--engine", "in-process")
+    run_command(*arguments, "--seeds", "0")
     run_command(*arguments, "--seeds", "0-1", "--engine", "processes")
     summaries = [json.loads(path.read_text()) for path in tmp_path.glob("grid/runs/*/summary.json")]
     engines = {summary["seed"]: summary["engine"] for summary in summaries}
     assert engines == {0: "in-process", 1: "processes"}
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "endpoints", "expected"),
+    [(10**6, (), "in-process"), (10**7, (), "processes"), (10**3, ("etcd:2379",), "processes")],
+)
+def test_default_of_grids_suits_the_job(parameter_count, endpoints, expected):
+    inputs = mock.Mock()
+    inputs.world.satellite_count, inputs.trainer.parameter_count = 600, parameter_count
+    inputs.scenario.cluster.etcd_endpoints = endpoints
+    assert choose_engine(inputs) == expected
 
 
 @pytest.mark.parametrize("command", [["run"], ["compare"], ["sweep", "--seeds", "0"]])

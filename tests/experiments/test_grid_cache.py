@@ -19,13 +19,16 @@ from orbital_rebalancer.runs.resume import resume_run
 from orbital_rebalancer.runs.status import get_cell_lock_path, read_status
 
 POLICY = """
-import os, signal, threading
+import os, signal, threading, traceback
 from pathlib import Path
 from orbital_rebalancer.planning.demand import Demand
 
 def compute_demand(context):
     if Path("crash").exists() and threading.active_count() > 1:  # only a coordinator has threads
         Path("crash").unlink()
+        os.kill(os.getpid(), signal.SIGKILL)
+    if Path("crash-engine").exists() and "in_process_host" in "".join(traceback.format_stack()):
+        Path("crash-engine").unlink()
         os.kill(os.getpid(), signal.SIGKILL)
     return Demand.from_targets(context.held_counts, int(Path("floor.txt").read_text()))
 """
@@ -105,10 +108,13 @@ def test_resumed_run_is_not_reported_and_is_archived_and_repeated(
     assert archived_path.read_text() == resumed_rounds
 
 
-def test_cell_with_an_unscheduled_fault_is_repeated(scenario, tmp_path):
-    (tmp_path / "crash").touch()
-    row = run_cell(scenario)
-    assert not (tmp_path / "crash").exists()
+@pytest.mark.parametrize(
+    ("engine", "file_name"), [("processes", "crash"), ("in-process", "crash-engine")]
+)
+def test_cell_with_an_unscheduled_fault_is_repeated(scenario, tmp_path, engine, file_name):
+    (tmp_path / file_name).touch()
+    row = run_cell(scenario, engine=engine)
+    assert not (tmp_path / file_name).exists()
     assert (row["unscheduled_fault_count"], row["term_count"]) == (0, 1)
 
 

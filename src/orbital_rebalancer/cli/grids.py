@@ -55,7 +55,7 @@ KeepRunsOption = Annotated[
     bool, typer.Option("--keep-runs", help="Keep each run's stores, history and commit log.")
 ]
 EngineOption = Annotated[
-    str | None, typer.Option(metavar=ENGINE_METAVAR, help=f"{ENGINE_HELP} Default: processes.")
+    str | None, typer.Option(metavar=ENGINE_METAVAR, help=f"{ENGINE_HELP} Default: in-process.")
 ]
 DEFAULT_SEED_COUNT = 5
 COMPARISON_COLUMNS = (

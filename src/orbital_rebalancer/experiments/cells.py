@@ -78,7 +78,7 @@ def write_infeasible_cell(directory: Path, reason: str) -> None:
 
 
 def execute_cell(
-    scenario: Scenario, directory: Path, keep_run: bool, engine: Engine = "processes"
+    scenario: Scenario, directory: Path, keep_run: bool, engine: Engine | None = None
 ) -> None:
     """Run the cell unless it is current. A pruned result stays until the whole run exists."""
     # The run's processes inherit the lock, so it also outlasts those of a killed attempt.
@@ -140,17 +140,18 @@ def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:
     return run.summary.exists() or run.scenario.read_bytes() != format_scenario(scenario).encode()
 
 
-def _run_and_check(scenario: Scenario, directory: Path, engine: Engine) -> dict[str, Any]:
+def _run_and_check(scenario: Scenario, directory: Path, engine: Engine | None) -> dict[str, Any]:
     """The imports are local because only a worker needs the cluster and the checker."""
     from orbital_rebalancer.runs.check import build_check_report
     from orbital_rebalancer.runs.inputs import load_inputs
-    from orbital_rebalancer.runs.run import run_scenario
+    from orbital_rebalancer.runs.run import choose_engine, run_scenario
 
     variables, roots = dict(os.environ), list_roots(scenario)  # The run may change them.
     import_path = list(sys.path)
     try:
         with record_read_files(scenario, directory) as read_files:
-            summary = run_scenario(load_inputs(scenario), directory, engine=engine)
+            inputs = load_inputs(scenario)
+            summary = run_scenario(inputs, directory, engine=engine or choose_engine(inputs))
     except InfeasibleError as error:  # An infeasible job has a summary, so the cluster stalled.
         raise DisturbedRunError(str(error)) from error
     finally:

@@ -95,7 +95,7 @@ class GridOptions:
     keep_runs: bool = False
     """Keep the stores, history and log of runs that pass check."""
     engine: Engine | None = None
-    """If None: processes."""
+    """If None: the result of choose_engine for each run."""
     overridden_keys: tuple[str, ...] = ()
     """Like the keys that the grid varies, each must have an effect on at least one run."""
     on_progress: Callable[[Sequence[CellResult], int | None], None] | None = None
@@ -112,10 +112,9 @@ def run_grid(
     """Run the unfinished cells of this shard. Return the directory and every cell's result."""
     if not 0 <= options.shard_index < options.shard_count:
         raise InputError(f"shard {options.shard_index}/{options.shard_count}: expected 0 <= I < N.")
-    for cell in cells:
-        require_supported_log(
-            _select_engine(cell.scenario, options), cell.scenario.cluster.etcd_endpoints
-        )
+    if options.engine is not None:
+        for cell in cells:
+            require_supported_log(options.engine, cell.scenario.cluster.etcd_endpoints)
     with enter_stage("Hashing the inputs"):
         run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
     keys = [*options.overridden_keys, *cells[0].labels]
@@ -162,10 +161,6 @@ def run_grid(
     return directory, results
 
 
-def _select_engine(scenario: Scenario, options: GridOptions) -> Engine:
-    return options.engine or "processes"
-
-
 def write_manifest(
     kind: str,
     directory: Path,
@@ -208,8 +203,7 @@ def _execute_pending(results: list[CellResult], job_count: int, options: GridOpt
                 index = pending.popleft()
                 attempt_counts[index] += 1
                 scenario, directory = results[index].cell.scenario, results[index].directory
-                engine = _select_engine(scenario, options)
-                workers[index] = Worker(task_name, [scenario], directory, engine=engine)
+                workers[index] = Worker(task_name, [scenario], directory, engine=options.engine)
             with enter_stage(f"Runs in progress: {len(workers)}, waiting: {len(pending)}"):
                 while all(worker.is_running() for worker in workers.values()):
                     time.sleep(POLL_INTERVAL_S)

@@ -26,10 +26,19 @@ from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import bind_host
 from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.host import must_conserve_memory
 from orbital_rebalancer.runtime.unsynced_files import sync_marked_files
 from orbital_rebalancer.transport.credentials import read_secret
 
 __all__ = ["HostOptions", "Progress", "ProgressCallback", "launch_host", "run_scenario"]
+
+
+def choose_engine(inputs: Inputs) -> Engine:
+    """Return in-process, unless the job needs etcd or the processes' ways of saving memory."""
+    counts = inputs.world.satellite_count, inputs.trainer.parameter_count
+    if inputs.scenario.cluster.etcd_endpoints or must_conserve_memory(*counts, has_workers=True):
+        return "processes"
+    return "in-process"
 
 
 def run_scenario(
