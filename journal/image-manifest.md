@@ -43,3 +43,21 @@ impossible. The cost is that every new run calls the function, on one core, and 
 
 **A region's accuracy** is the mean recall of the classes that the region has. With all classes, a desert would get a recall of 0
 for forests. The summary also has each region's image and class counts, because regions are not equally difficult.
+
+## Scale
+
+`benchmarks/manifest_scale.py` loads 8 x 8 PPM files at the default tile size, and places them by coordinates on 600 satellites.
+Each figure is one measurement on two cores that other work shared, so the times are upper bounds. The peak is the resident
+memory of the loading process, without its two decoding workers. Training on the million rows was not measured.
+
+| Rows | Resized pixels | First load | Peak | Cached load | Peak | Placement |
+|---|---|---|---|---|---|---|
+| 100,000 | 0.12 GB | 45 s | 0.62 GB | 1.5 s | 0.28 GB | 0.8 s |
+| 1,000,000 | 1.2 GB | 523 s | 6.62 GB | 14.7 s | 1.80 GB | 2.8 s |
+
+Time and memory grow about linearly. The first load peaks at 5.5 times the resized pixels, a little above the factor of 5
+that `_check_memory` assumes.
+
+Resized images that exceed memory are still refused. Supporting them needs a cache entry that is written in chunks, and
+percentiles and variances that are computed in chunks. Those would round differently, and change the results of existing
+scenarios, so they would need a separate path for manifests. That was not built.
