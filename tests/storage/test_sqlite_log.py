@@ -4,6 +4,8 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import pytest
@@ -118,6 +120,33 @@ def test_interrupted_first_copy_leaves_no_log(tmp_path, monkeypatch):
     assert list(tmp_path.iterdir()) == [path]
     with closing(SqliteLog(path)) as log:
         assert list(log.read_entries()) == list(source.read_entries())
+
+
+def test_two_first_copies_at_once_keep_every_entry(tmp_path, monkeypatch):
+    source, path = build_memory_log(b"zero"), tmp_path / "log.sqlite"
+    read_entries, flock = source.read_entries, fcntl.flock
+    has_overlapped, second_copies = threading.Event(), []
+
+    def report_blocking_lock(descriptor, operation):
+        if operation == fcntl.LOCK_EX and threading.current_thread() != threading.main_thread():
+            has_overlapped.set()
+        flock(descriptor, operation)
+
+    def start_second_copy(first_index):
+        """Continue the first copy once the second has ended or waits for a lock."""
+        second_copies.append(executor.submit(copy_log, build_memory_log(b"zero"), path))
+        second_copies[0].add_done_callback(lambda _: has_overlapped.set())
+        has_overlapped.wait()
+        return read_entries(first_index)
+
+    monkeypatch.setattr(fcntl, "flock", report_blocking_lock)
+    monkeypatch.setattr(source, "read_entries", start_second_copy)
+    with ThreadPoolExecutor(1) as executor:
+        copy_log(source, path)
+        second_copies[0].result()
+    assert list(tmp_path.iterdir()) == [path]
+    with closing(SqliteLog(path)) as log:
+        assert [entry.payload for entry in log.read_entries()] == [b"zero"]
 
 
 def test_first_copy_ignores_the_wal_of_a_deleted_log(tmp_path):

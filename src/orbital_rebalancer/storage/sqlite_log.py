@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.file_lock import acquire_lock
+from orbital_rebalancer.base.file_lock import acquire_lock, lock_file
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.chain import compute_entry_checksum, matches_checksum
 from orbital_rebalancer.storage.commit_log import (
@@ -230,18 +230,28 @@ class SqliteLog:
 def copy_log(source: CommitLog, sqlite_path: Path | str, max_length: int | None = None) -> None:
     """Copy up to `max_length` entries of `source` to a SQLite log, or extend an earlier copy.
 
-    An interrupted call leaves at least the earlier copy, or no file at sqlite_path.
+    An interrupted call leaves at least the earlier copy, or no file at sqlite_path. Several
+    processes may copy one log at once.
     """
-    path = Path(sqlite_path)
-    written_path = path if path.exists() else path.with_name(f".{path.name}.partial")
-    if written_path != path:
-        # SQLite would apply the WAL of a deleted log to the renamed file.
-        for stem, suffix in product((path, written_path), ("", "-wal", "-shm")):
-            Path(f"{stem}{suffix}").unlink(missing_ok=True)
+    if not (path := Path(sqlite_path)).exists():
+        with lock_file(lock_path := path.with_name(f".{path.name}.lock")):
+            if is_creator := not path.exists():
+                _create_copy(source, path, max_length)
+            lock_path.unlink(missing_ok=True)  # Any later holder finds that path exists.
+        if is_creator:
+            return
+    with closing(SqliteLog(path)) as destination:
+        destination.import_log(source, max_length)
+
+
+def _create_copy(source: CommitLog, path: Path, max_length: int | None) -> None:
+    written_path = path.with_name(f".{path.name}.partial")
+    # SQLite would apply the WAL of a deleted log to the renamed file.
+    for stem, suffix in product((path, written_path), ("", "-wal", "-shm")):
+        Path(f"{stem}{suffix}").unlink(missing_ok=True)
     with closing(SqliteLog(written_path)) as destination:
         destination.import_log(source, max_length)
-    if written_path != path:
-        if Path(f"{written_path}-wal").exists():  # close does not report a failed checkpoint
-            raise LogUnwritableError(f"cannot write the commit log {path}. {_WRITE_ADVICE}")
-        written_path.replace(path)
-        sync_path(path.parent)
+    if Path(f"{written_path}-wal").exists():  # close does not report a failed checkpoint
+        raise LogUnwritableError(f"cannot write the commit log {path}. {_WRITE_ADVICE}")
+    written_path.replace(path)
+    sync_path(path.parent)
