@@ -4,6 +4,7 @@ import shutil
 import signal
 
 import pytest
+from cli_runner import wait_until
 from cluster.test_module_comparison import write_project
 from cluster_support import HOST_COUNT, get_outcome, stop_launchers
 from runs.test_indirect_imports import ALGORITHM, EDITED_MODULE
@@ -59,3 +60,22 @@ def test_empty_host_joins_without_the_originals(start_host, resume_host, setting
     assert "entry.py (module) has been modified" in replacement.read_stderr()
     assert read_manifest(RunDirectory(directories[2])).file_names == manifest.file_names
     assert (directories[2] / "progress.json").exists()
+
+
+def test_empty_host_without_the_modules_waits_for_a_resume(start_host, resume_host, tmp_path):
+    environment = write_project(tmp_path / "code", 1, ALGORITHM)
+    settings = SETTINGS | {"training.algorithm": "entry:algorithm", "training.horizon_s": 400}
+    directories = interrupt_job(start_host, settings, environment)
+    shutil.rmtree(directories[2])
+    (tmp_path / "code/entry.py").unlink()
+    replacement = start_host(2, settings, environment)
+
+    def is_waiting():
+        assert replacement.process.poll() is None, replacement.read_stderr()
+        return "Waiting for another host" in replacement.read_stderr()
+
+    wait_until(is_waiting)
+    others = list(map(resume_host, directories[:2]))
+    replacement.wait()
+    others[1].wait()
+    assert "entry.py (module) is missing" in replacement.read_stderr()

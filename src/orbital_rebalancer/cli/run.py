@@ -176,7 +176,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         if unverified_count := summary.get("unverified_tile_count"):
             print_message(
                 f"{unverified_count:,} of them may be intact, but their host gave no inventory. "
-                "Start that host, or its replacement, with the `resume`."
+                "Run `resume` on every host, or `launch` on a replacement."
             )
     if missing_count or result.get("verdict") == "incomplete":
         raise typer.Exit(EXIT_INCOMPLETE)

@@ -45,7 +45,6 @@ from orbital_rebalancer.runtime.topology import list_peer_routes
 from orbital_rebalancer.scenario.imports import extend_import_path
 from orbital_rebalancer.scenario.paths import decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.storage.commit_log import LogCorruptError
 from orbital_rebalancer.transport.connection import PeerRoute
 
@@ -131,13 +130,30 @@ def fetch_started_job(
     if (genesis := _query_genesis(scenario, options, secret)) is None:
         return False
     require_empty_directory(directory.root)
-    has_originals = False
-    with contextlib.suppress(InputError):
-        validate_files(scenario)
-        has_originals = genesis.format_version >= FIRST_FORMAT_VERSION
-    timeout_s = 0.0 if has_originals else scenario.cluster.stall_timeout_s
-    with lock_directory(directory), enter_stage("Fetching the job's inputs from another host"):
-        return _fetch_from_peers(scenario, directory, options, secret, genesis.job_id, timeout_s)
+    fetch_files = partial(_fetch_from_peers, scenario, directory, options, secret, genesis.job_id)
+    with lock_directory(directory):
+        with enter_stage("Fetching the job's inputs from another host"):
+            if fetch_files(timeout_s=0):
+                return True
+        if genesis.format_version >= FIRST_FORMAT_VERSION and _has_originals(scenario, directory):
+            return False
+        with enter_stage("Waiting for another host to send the job's inputs"):
+            return fetch_files(timeout_s=scenario.cluster.stall_timeout_s)
+
+
+def _has_originals(scenario: Scenario, directory: RunDirectory) -> bool:
+    """Return whether the original files and modules give a job. This process imports none."""
+
+    def build_draft() -> None:
+        extend_import_path(scenario.import_directories)
+        with contextlib.suppress(InfeasibleError):  # launch_host reports it.
+            draft_job(load_inputs(scenario), directory.root)
+
+    try:
+        call_in_worker(build_draft)
+    except (InputError, WorkerExitError):
+        return False
+    return True
 
 
 def _require_settings_of_job(scenario: Scenario, manifest: Manifest) -> None:
