@@ -2,8 +2,10 @@
 
 import json
 import shutil
-from contextlib import nullcontext
+import sqlite3
+from contextlib import closing, nullcontext
 
+import msgspec
 import pytest
 from checker.conftest import SETTINGS, record_run
 from checker.recording import get_codes
@@ -13,8 +15,14 @@ from msgspec.structs import replace
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import open_log, read_world
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import NOT_DEBITED
-from orbital_rebalancer.records.history import Debited, LoadDebited
+from orbital_rebalancer.records.facts import NOT_DEBITED, Charge, Inventories
+from orbital_rebalancer.records.history import (
+    Debited,
+    HostStopped,
+    LoadDebited,
+    UnscheduledFault,
+    read_events,
+)
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs import log_reader
@@ -126,3 +134,62 @@ def test_battery_levels_omit_the_plans_that_never_reached_a_satellite(forked_dir
     levels_wh, min_levels_wh = LevelReplay(directory, world).integrate_until(end_s)
     assert levels_wh == pytest.approx(debited.end_levels_wh, abs=1e-6)
     assert min_levels_wh == pytest.approx(debited.min_levels_wh, abs=1e-6)
+
+
+def edit_facts(directory, fact_type, edit):
+    """Edit each entry of fact_type. No hash covers one, and an entry needs no checksum."""
+    with closing(sqlite3.connect(directory.commit_log)) as connection, connection:
+        connection.execute("DELETE FROM checksums")
+        rows = connection.execute("SELECT entry_index, payload FROM entries").fetchall()
+        for index, payload in rows:
+            if isinstance(fact := decode_log_record(payload), fact_type):
+                query = "UPDATE entries SET payload = ? WHERE entry_index = ?"
+                connection.execute(query, (encode(edit(fact)), index))
+
+
+def check_with_recomputed_summary(directory):
+    summary = json.loads(directory.summary.read_text())
+    recomputed = summarize_log(log_reader.LogReader(directory)).build_summary()
+    summary |= {key: value for key, value in recomputed.items() if key.endswith("_wh")}
+    directory.summary.write_text(json.dumps(summary))
+    return [violation.message for violation in check_run(directory.root).violations]
+
+
+def test_charge_without_a_debit_fails(forked_directory, tmp_path):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    edit_facts(directory, Charge, lambda charge: replace(charge, loads=2 * charge.loads))
+    messages = check_with_recomputed_summary(directory)
+    assert any("which no satellite debited" in message for message in messages)
+
+
+def test_margin_below_that_of_the_debits_fails(forked_directory, tmp_path):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    load = 0, 0.0, 1.0, 3600.0 * read_world(directory).initial_wh[0].item()
+    edit_facts(directory, Charge, lambda charge: replace(charge, loads=(*charge.loads, load)))
+    messages = check_with_recomputed_summary(directory)
+    assert any("but the debits give" in message for message in messages)
+
+
+def test_scheduled_fault_in_a_scenario_without_faults_fails(forked_directory, tmp_path):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    lines = directory.scenario.read_text().splitlines()
+    directory.scenario.write_text("\n".join(line for line in lines if "faults.csv" not in line))
+    assert get_codes(check_run(directory.root)) == {"fault-mismatch"}
+
+
+@pytest.mark.parametrize(("host_index", "expected"), [(0, {"fault-mismatch"}), (1, set())])
+def test_only_a_host_without_an_inventory_may_record_an_unlogged_fault(
+    forked_directory, tmp_path, host_index, expected
+):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    edit_facts(directory, Inventories, lambda inventories: replace(inventories, hosts=()))
+    (path,) = directory.history.glob("*.jsonl")
+    start = replace(next(read_events(path)), host_index=host_index)
+    if host_index:
+        start = replace(start, stop_satellite=0)
+    events = start, UnscheduledFault("sat0", "was killed"), HostStopped()
+    path = directory.history / f"host-{host_index}-{start.start_id + 1}.jsonl"
+    path.write_bytes(msgspec.json.Encoder().encode_lines(events))
+    result = check_run(directory.root)
+    assert get_codes(result) & {"fault-mismatch"} == expected
+    assert result.unverified.get("fault-mismatch", 0) == host_index

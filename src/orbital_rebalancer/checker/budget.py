@@ -55,11 +55,22 @@ class BudgetCheck:
                 self._findings.counts["allowance_load_count"] += 1
                 continue
             remaining.subtract(loads)
-            if self._is_metered and any(remaining[load] < 0 for load in loads):
+            if (self._is_metered or self._charged_loads) and any(
+                remaining[load] < 0 for load in loads
+            ):
                 message = f"satellite {satellite} debited {key!r}, which no Charge entry covers"
                 self._findings.add_violation("unmetered-debit", message)
         for epoch, used_wh in allowances_wh.items():
             self._check_allowances(epoch, used_wh)
+
+    def check_undebited_charges(self) -> None:
+        """The summary's energy_wh counts each charged load, so it must have been debited."""
+        remaining = self._charged_loads.copy()
+        for loads in _merge_debits(self._history.list_events(LoadDebited)).values():
+            remaining.subtract(loads)
+        if undebited := +remaining:
+            message = f"the log charges the load {min(undebited)}, which no satellite debited"
+            self._findings.add_violation("summary-mismatch", message)
 
     def check_total(self, debited_wh: float, budget_wh: float) -> None:
         totals_wh = {"the satellites debited": debited_wh}

@@ -11,9 +11,11 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import run_files
+from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.charged_loads import list_bundle_charges
 from orbital_rebalancer.checker.commit_log import Entry, LogReplay, Term, replay_log
 from orbital_rebalancer.checker.event_tables import build_memory_file
+from orbital_rebalancer.checker.fault_counts import is_undisturbed
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.history_files import start_decoding
@@ -178,6 +180,8 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         margins = MarginRules(replay.compute_charged_margin, compute_bounds)
         debits = debits._replace(bundle_loads=bundle_loads)
         check_summary(summary, log, history, scenario, world, debits, margins, findings)
+        if is_undisturbed(log, history):
+            BudgetCheck(world, log, history, findings).check_undebited_charges()
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         check_summary_parts(summary, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):

@@ -2,15 +2,17 @@
 
 import math
 from collections import Counter
+from itertools import chain
 
-import msgspec
+from msgspec.structs import astuple
 
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.history import FaultEvent, History
 from orbital_rebalancer.records.facts import Faults, Inventories
 from orbital_rebalancer.records.history import FaultApplied, FaultInjected, UnscheduledFault
 from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS
+from orbital_rebalancer.scenario.schema import Scenario
 
 
 def _list_fault_entries(log: LogReplay) -> list[Faults]:
@@ -47,26 +49,56 @@ def count_logged_faults(log: LogReplay) -> dict[str, tuple[float, float]]:
     }
 
 
-def check_logged_faults(log: LogReplay, history: History, findings: Findings) -> None:
+def is_undisturbed(log: LogReplay, history: History) -> bool:
+    """Whether the run had one term, no unscheduled fault and no gap in its history.
+
+    Nothing can then have come between a charge and its debit or refund.
+    """
+    return not (
+        len(set(log.entry_terms)) > 1
+        or any(entry.unscheduled for entry in _list_fault_entries(log))
+        or history.has_gap_between(0, len(log.epochs))
+    )
+
+
+def _find_unlogged_faults(entries: list[Faults], events: list[FaultEvent]) -> set[str]:
+    """Return a description of each of events that entries lack."""
+    scheduled = {astuple(fault) for entry in entries for fault in entry.scheduled}
+    applied_ids = {fault_id for entry in entries for fault_id in entry.applied_ids}
+    counts = Counter(astuple(fault)[1:] for entry in entries for fault in entry.unscheduled)
+    unlogged = set()
+    for event in events:
+        if isinstance(event, UnscheduledFault):
+            counts[astuple(event)] -= 1
+            if counts[astuple(event)] < 0:
+                unlogged.add(str(event))
+        elif isinstance(event, FaultApplied):
+            if event.fault_id not in applied_ids:
+                unlogged.add(f"FaultApplied(fault_id={event.fault_id!r})")
+        elif (event.targets or event.includes_coordinator) and astuple(event) not in scheduled:
+            unlogged.add(str(event))
+    return unlogged
+
+
+def check_logged_faults(
+    log: LogReplay, history: History, scenario: Scenario, findings: Findings
+) -> None:
     """The log of a finished run has every recorded fault, and none that no host recorded."""
-    entries, astuple = _list_fault_entries(log), msgspec.structs.astuple
-    injected = history.list_events(FaultInjected)
-    recorded: set[tuple[object, ...]] = {
-        astuple(event) for event in injected if event.targets or event.includes_coordinator
-    }
-    logged: set[tuple[object, ...]] = {
-        astuple(fault) for entry in entries for fault in entry.scheduled
-    }
+    entries = _list_fault_entries(log)
+    recorded = set(map(astuple, history.list_events(FaultInjected)))
+    logged = {astuple(fault) for entry in entries for fault in entry.scheduled}
+    if logged and not (scenario.faults.schedule or scenario.faults.random_per_epoch):
+        message = "the log has a scheduled fault, but the scenario has none"
+        findings.add_violation("fault-mismatch", message)
     for fields in sorted(logged - recorded, key=str):
         message = f"the log has the fault {fields}, which no host recorded"
         is_in_gap = history.has_gap_between(0, len(log.epochs) + 1)
         findings.add_missing_evidence("fault-mismatch", message, is_in_gap)
-    recorded |= {(event.fault_id, "applied") for event in history.list_events(FaultApplied)}
-    logged |= {(fault_id, "applied") for entry in entries for fault_id in entry.applied_ids}
-    unlogged = Counter(map(astuple, history.list_events(UnscheduledFault)))
-    unlogged -= Counter(astuple(fault)[1:] for entry in entries for fault in entry.unscheduled)
-    # The history of a host without an inventory may have been copied after the last entry.
-    may_be_late = len(log.final_stores or ()) < log.satellite_count
-    for fields in sorted((recorded - logged).union(unlogged), key=str):
-        message = f"the log lacks the recorded fault {fields}"
-        findings.add_missing_evidence("fault-mismatch", message, may_be_late)
+    # Only the history of another host without an inventory can arrive after the last entry.
+    known_hosts = {0, *(history.host_indices[satellite] for satellite in log.final_stores or ())}
+    by_host = history.fault_events
+    known_events = [event for host in known_hosts for event in by_host.get(host, ())]
+    omitted = _find_unlogged_faults(entries, known_events)
+    for description in sorted(_find_unlogged_faults(entries, list(chain(*by_host.values())))):
+        message = f"the log lacks the recorded fault {description}"
+        findings.add_missing_evidence("fault-mismatch", message, description not in omitted)

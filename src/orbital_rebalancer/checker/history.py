@@ -17,6 +17,7 @@ from orbital_rebalancer.records.history import (
     Appended,
     Elected,
     EpochStarted,
+    FaultApplied,
     FaultInjected,
     HistoryEvent,
     HostStarted,
@@ -28,11 +29,13 @@ from orbital_rebalancer.records.history import (
     Rewound,
     SatelliteEvent,
     StepRepeated,
+    UnscheduledFault,
 )
 from orbital_rebalancer.records.upgrade import require_known_version
 
 LAST_EPOCH = sys.maxsize
 
+FaultEvent = FaultInjected | FaultApplied | UnscheduledFault
 _Event = TypeVar("_Event", bound=HistoryEvent)
 
 
@@ -81,6 +84,8 @@ class History:
         self._events_by_type: dict[type, list[Any]] = defaultdict(list)
         self.fault_ids: dict[int, set[str]] = defaultdict(set)
         """By host, the scheduled faults that it recorded."""
+        self.fault_events: dict[int, list[FaultEvent]] = defaultdict(list)
+        """By host."""
         self.link_faults: list[LinkFault] = []
         self._satellite_count = satellite_count
         self._findings = findings
@@ -153,6 +158,8 @@ class History:
         tag, epoch = (0, 0, 0), 0
         self._attempt_rows.append((first, *tag, epoch))
         for index, event in host_events[1:]:
+            if isinstance(event, FaultEvent):
+                self.fault_events[start.host_index].append(event)
             if isinstance(event, EpochStarted):
                 attempt = tag[2] + 1 if tag[:2] == (event.term, event.epoch) else 0
                 tag, epoch = (event.term, event.epoch, attempt), max(epoch, event.epoch)

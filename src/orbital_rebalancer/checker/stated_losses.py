@@ -43,7 +43,8 @@ def check_stated_losses(
         expected["unverified_tile_count"] = sum(map(ownership.count_held_tiles, unverified))
     elif summary.get("format_version") != 7:
         findings.add_violation("summary-mismatch", "the log lacks the inventories of summary.json")
-    if intact.keys() >= set(local_satellites):  # a launch deletes the inventory of its host
+    # In format 7, a launch deleted the inventory of its host.
+    if log.final_stores is not None or intact.keys() >= set(local_satellites):
         present = dict(intact)
         if log.final_stores is None and commit:  # Format 7 trusted every last report.
             for node in (node for node in satellites if not commit.silent[node]):

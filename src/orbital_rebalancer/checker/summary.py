@@ -17,6 +17,7 @@ from orbital_rebalancer.checker.fault_counts import (
     bound_recorded_faults,
     check_logged_faults,
     count_logged_faults,
+    is_undisturbed,
 )
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
@@ -325,6 +326,13 @@ def check_summary(
         elif is_estimated:  # The charges must also cover the debits.
             margin_wh = min(margins.compute_charged_margin(), debits.min_margin_wh)
             expected["min_reserve_margin_wh"] = margin_wh
+            is_understated = margin_wh < debits.min_margin_wh - ENERGY_TOLERANCE_WH
+            if is_understated and is_undisturbed(log, history):
+                findings.add_violation(
+                    "summary-mismatch",
+                    f"the log gives min_reserve_margin_wh = {margin_wh}, but the debits give "
+                    f"{debits.min_margin_wh}",
+                )
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
         candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
         model = max(candidates, key=lambda candidate: candidate.accuracy)
@@ -358,7 +366,7 @@ def check_summary(
         bounds |= bound_recorded_faults(history)
     else:
         bounds |= count_logged_faults(log)
-        check_logged_faults(log, history, findings)
+        check_logged_faults(log, history, scenario, findings)
     if _has_earlier_rules(summary, log):  # These may omit the cut-off satellites.
         # They also count only the faults that host 0 recorded.
         bounds["fault_count"] = len(history.fault_ids[0]), bounds["fault_count"][1]
