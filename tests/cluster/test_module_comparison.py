@@ -1,6 +1,7 @@
 """Hosts compare the user's code, files and libraries before the job executes them."""
 
 import json
+import shutil
 
 import pytest
 from cli_runner import wait_until
@@ -45,6 +46,17 @@ def test_hosts_refuse_different_modules_that_only_a_fork_imports(start_host, tmp
     assert wait_for_exit_statuses(launchers) == [2, 2]
     assert "have different settings, inputs or user modules" in launchers[1].read_stderr()
     assert not any(tmp_path.glob("host-*/progress.json"))
+
+
+def test_refused_host_accepts_corrected_modules(start_host, tmp_path):
+    environments = [
+        write_project(tmp_path / f"code-{index}", scale) for index, scale in enumerate([1, 2, 1])
+    ]
+    launchers = [start_host(index, SETTINGS, environments[index]) for index in range(2)]
+    assert wait_for_exit_statuses(launchers) == [2, 2]
+    shutil.copy(tmp_path / "code-0/library/optimizer.py", tmp_path / "code-1/library")
+    launchers = [start_host(index, SETTINGS, environments[index]) for index in range(HOST_COUNT)]
+    assert wait_for_exit_statuses(launchers) == [3, 0, 0]
 
 
 def test_no_host_executes_a_module_that_the_hosts_have_not_compared(start_host, tmp_path):

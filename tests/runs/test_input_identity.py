@@ -1,5 +1,6 @@
 """Which changes of its inputs and modules a stored run accepts, and where it finds them."""
 
+import json
 import shutil
 
 import openpyxl
@@ -139,6 +140,20 @@ def test_hash_of_an_older_run_may_cover_comments(tmp_path):
     assert fingerprint.has_input_hash("faults.schedule", path, released_hash)
     path.write_text(f"{HEADER}# first\n{ROW.replace('sat1', 'sat2')}")
     assert not fingerprint.has_input_hash("faults.schedule", path, released_hash)
+
+
+def test_older_run_resumes_with_a_stored_hash_that_covers_comments(tmp_path):
+    (faults_path := tmp_path / "faults.csv").write_text(f"{HEADER}# first\n{ROW}")
+    settings = {"training.horizon_s": 30, "training.target_accuracy": 0.99}
+    settings |= {"planner.policy": "none", "data.tiles_per_satellite": 100}
+    options = build_options(settings | {"faults.schedule": faults_path})
+    run_command("run", SCENARIO, *options, "--output", directory := tmp_path / "run", exit_status=3)
+    shutil.rmtree(directory / "inputs")
+    identity = json.loads((path := directory / "run.json").read_text())
+    released_hash = fingerprint.xxh3_128_hexdigest(faults_path.read_bytes())
+    identity["description"]["input_hashes"]["faults.schedule"] = released_hash
+    path.write_text(json.dumps(identity | {"format_version": 3}))
+    assert extend_run(directory, 3)["outcome"] == "horizon"
 
 
 def test_moved_run_ignores_unrelated_files_with_the_names_of_its_own(original_project, tmp_path):
