@@ -33,3 +33,46 @@ The commit log, the tensors, the contact plan and the injector's files are synce
 
 `tests/cluster/test_engines.py` compares all summary keys but the wall-clock ones on nine scenarios. Seven further seeds with random
 faults of all kinds, with and without an archive, a leader in orbit and a standby coordinator, gave equal summaries too.
+
+## Cost
+
+The engines ran alternately with `--check`, pinned to two cores of a heavily loaded machine. Times include the start, the forecast
+and `check`. Each job gave one model hash and one mission time, and every run passed `check`.
+
+| Job | Engine | CPU seconds | Wall-clock seconds |
+|---|---|---|---|
+| `tests/cluster/scenario.toml`: 9 satellites, 12 rounds | `in-process` | 5.5, 5.2, 4.9 | 5.3, 6.1, 4.5 |
+| | `processes` | 4.6, 4.9, 3.8 | 5.5, 4.9, 3.9 |
+| `examples/orbit.toml` on EuroSAT: 600 satellites with 1,000 tiles each, and a horizon of 200 s (14 rounds) | `in-process` | 88.6, 58.8 | 147, 63 |
+| | `processes` | 103.4, 107.2 | 119, 70 |
+
+Only the last pair of the large job is a fair comparison: 1.8 times less CPU time. The first in-process run also filled the caches.
+Tests shared the cores during the first pair, and a profile during part of the second, so the wall-clock times say little.
+The large job has only two pairs, and was not run to its target.
+
+The guess that one process is always cheaper was wrong. With nine satellites it took 0.3 to 1.1 s more CPU time in each pair. The cause was not examined.
+
+## Profile
+
+This is the engine's process in the large job, sampled on its CPU clock: 43.8 s of user time, 6.3 s of system time, and a peak
+of 159 MiB. That is about 6 ms per satellite and round. Shares include callees.
+
+| Function | Percent |
+|---|---|
+| A satellite's training step (`SatelliteExecutor.train`) | 62 |
+| Of that: `compute_update` | 35 |
+| Within it: encoding the update, the gradient, and decoding the broadcast | 10, 7, 5 |
+| Of that: saving and loading the client state | 7, 4 |
+| A satellite's other events (`SatelliteExecutor.handle_event`) | 28 |
+| Of that: handling the plan, and within it the energy admission | 13, 6 |
+| The coordinator (`Leader.run`) | 4 |
+
+The modules with the most time of their own, including the libraries that they call, are `storage/disk.py` (9.7%), `training/packing.py` (8.4%),
+`training/round.py` (7.6%), `training/update_codec.py` (7.1%), `protocol/satellite.py` (5.8%) and `training/replay.py` (5.3%).
+
+## What is left
+
+- The gradient is only 7%, so batching it alone gains little. The codecs, the packing and the client state files cost more.
+- Every satellite decodes the same broadcast. The model workers already cache that result.
+- A grid still starts one run per two cores, and estimates memory and process limits as for real processes. The engine uses one core.
+- The initial tiles are still provisioned as files.
