@@ -602,6 +602,15 @@ def finish_with_paused_majority(start_host, resume_host, tmp_path):
         send_signals(reversed(processes), signal.SIGCONT)
 
 
+def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
+        expected = count_log_entries(*etcd_access)[tmp_path.name]  # Two inventories are missing.
+    wait_for_exits(launchers[1:], 0, 0)
+    assert count_log_entries(*etcd_access)[tmp_path.name] == expected
+
+
 def test_majority_that_returns_after_a_finish_touches_no_later_job_of_its_name(
     start_host, resume_host, etcd_access, tmp_path
 ):
