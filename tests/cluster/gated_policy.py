@@ -12,6 +12,7 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.log import Commit, decode_log_record
+from orbital_rebalancer.runtime import cluster
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 ROUND_S = 34
@@ -19,6 +20,7 @@ GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
 _run_hop = TimeService._run_hop
 _execute_effect = LeaderExecutor.execute_effect
+_hand_over_history = cluster.hand_over_history
 
 
 class GatedPolicy(ShuttlePolicy):
@@ -65,6 +67,15 @@ def run_gated_hop(self, node, parcel):
     return _run_hop(self, node, parcel)
 
 
+def hand_over_gated_history(*arguments):
+    """While $HANDOVER_GATE_FILE exists, this host does not write its history to etcd."""
+    while os.path.exists(os.environ["HANDOVER_GATE_FILE"]):
+        time.sleep(0.05)
+    _hand_over_history(*arguments)
+
+
+if "HANDOVER_GATE_FILE" in os.environ:
+    cluster.hand_over_history = hand_over_gated_history
 if "HOP_GATE_FILE" in os.environ:
     TimeService._run_hop = run_gated_hop
 if "BLOCKED_COMMIT_EPOCH" in os.environ:

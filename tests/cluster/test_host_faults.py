@@ -10,7 +10,7 @@ from itertools import filterfalse
 from pathlib import Path
 
 import pytest
-from cli_runner import run_command, run_json_command
+from cli_runner import run_command, run_json_command, wait_until
 from cluster_support import GATE_EPOCH, HOST_COUNT, PORTS_PER_HOST, get_outcome, list_events
 from etcd_support import require_etcd
 from network_proxy import get_proxy_address, run_proxy
@@ -85,21 +85,46 @@ def test_isolated_host_rejoins_on_new_connections(start_host, host_addresses):
 
 
 @pytest.mark.parametrize("index", [0, 2], ids=["leader", "without_coordinator"])
-def test_host_that_is_partitioned_until_the_end_learns_of_it(start_host, host_addresses, index):
+def test_host_that_is_partitioned_until_the_end_learns_of_it(
+    start_host, host_addresses, tmp_path, monkeypatch, index
+):
     settings = {"cluster.standby_count": 1, "cluster.failure_timeout_s": 1}
     settings |= {"cluster.stall_timeout_s": 120}
+    gate_path = tmp_path / "handover-gate"
+    monkeypatch.setenv("HANDOVER_GATE_FILE", str(gate_path))
     with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
         isolated = launchers.pop(index)
         partitioned.update(frozenset({index, other}) for other in {0, 1, 2} - {index})
-        for launcher in launchers:
+        if index:
+            gate_path.touch()
+        for launcher in (*launchers, isolated):
             launcher.release()
-        isolated.release()
+        if index:
+            # Host 0 cannot fetch the history of host 2, and the gate keeps it out of etcd.
+            launchers.pop(0).wait(exit_status=4)
+            gate_path.unlink()
         isolated.process.wait()
         assert isolated.process.returncode in (0, 4), isolated.read_stderr()
         assert (isolated.directory / "summary.json").exists()
-        # Host 0 cannot fetch the history of an isolated host 2.
-        for launcher, exit_status in zip(launchers, (4 if index else 0, 0), strict=True):
-            launcher.wait(exit_status)
+        for launcher in launchers:
+            launcher.wait()
+
+
+def test_history_of_a_partitioned_host_reaches_a_late_host_zero_through_etcd(
+    start_host, host_addresses
+):
+    settings = {"cluster.failure_timeout_s": 1, "cluster.stall_timeout_s": 120}
+    with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
+        partitioned.update(frozenset({2, other}) for other in (0, 1))
+        for launcher in launchers:
+            launcher.release()
+        history_path = max(launchers[0].directory.glob("history/host-0-*.jsonl"))
+        wait_until(lambda: b"HostStopped" in history_path.read_bytes())
+        launchers[0].process.send_signal(signal.SIGSTOP)
+        launchers[2].wait()
+        launchers[0].process.send_signal(signal.SIGCONT)
+        assert launchers[0].wait()["verdict"] == "passed"
+        launchers[1].wait()
 
 
 def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
