@@ -630,6 +630,8 @@ def test_majority_that_returns_after_an_extension_uses_the_new_limits(
     with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
         options = "--set=training.energy_budget_wh=1e6", "--set=cluster.stall_timeout_s=2"
         resume_host(launchers[0].directory, *options).wait(exit_status=3)
+        for launcher in launchers[1:]:  # Either host can acquire the next term.
+            launcher.release()
     wait_for_exits(launchers[1:], 0, 0)
     for launcher in launchers[1:]:
         assert "energy_budget_wh = 1000000" in (launcher.directory / "scenario.toml").read_text()
