@@ -11,7 +11,7 @@ run: .venv/.runtime
 	$(BIN)/orbital-rebalancer run --variant split_mesh --check
 
 test: .venv/.development
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 18 -q
 
 test-fast: .venv/.development
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(FAST_TESTS)
