@@ -7,6 +7,7 @@ import pytest
 
 from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
 from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.facts import Faults
 from orbital_rebalancer.records.history import Sent, Trained
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.schedule import Schedule
@@ -129,7 +130,7 @@ def test_amendment_is_charged_for_the_receipt_requests_of_its_own_epoch():
     time_s = fault_free.read_records()[1].schedule.training["start_s"].max()
     cluster = InProcessCluster(replace(job, faults=[Fault(time_s, "crash", (), True, 0)]))
     cluster.run_until_epoch(1)
-    _, _, amendment, commit = cluster.read_records()
+    _, _, amendment, commit = (item for item in cluster.read_records() if type(item) is not Faults)
     assert amendment.attempt == 1
     assert len(commit.handoffs) > 100
     assert cluster.check_history().violations == []

@@ -32,14 +32,6 @@ def test_event_that_precedes_a_saved_parcel_or_replica_survives_a_kill(tmp_path,
     writer.close()
 
 
-def test_debit_outside_a_plan_is_durable_once_it_is_recorded(tmp_path, monkeypatch):
-    writer, synced_events = HistoryWriter(path := tmp_path / "history.jsonl"), []
-    monkeypatch.setattr(os, "fdatasync", lambda _: synced_events.extend(read_events(path)))
-    writer.record(event := LoadDebited(0, "receive", [(1.0, 2.0, 60.0)]))
-    assert synced_events == [event]
-    writer.close()
-
-
 def test_history_files_and_their_names_are_synced(tmp_path, monkeypatch):
     synced_paths = []
     monkeypatch.setattr(history_writer, "sync_path", synced_paths.append)

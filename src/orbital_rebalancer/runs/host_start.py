@@ -166,6 +166,7 @@ class HostStart:
         """If the log has grown meanwhile, nothing is appended, and the next decision sees why."""
         log, head = self._log, self._state.head
         if self._wait_key is None:
+            require_writable_stores(self._directory.satellites)
             log.verify_log(self._identity.job_id)
         if step.limits is not None and not self._verify_limits(step.limits):
             return

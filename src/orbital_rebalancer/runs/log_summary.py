@@ -23,7 +23,9 @@ from orbital_rebalancer.scenario.paths import encode_path, map_paths
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
-FINAL_NAMES = ("model_sha256", "engine", "provisioning_wall_s", "wall_time_s")
+FINAL_NAMES = (
+    "has_unknown_initial_split", "model_sha256", "engine", "provisioning_wall_s", "wall_time_s",
+)  # fmt: skip
 """The keys that only a finished run has values for."""
 _UNSTARTED_ZERO_NAMES = """model_version max_planning_wall_s max_plan_age_s fault_count
     unscheduled_fault_count term_count recoverable_tile_count unverified_tile_count"""

@@ -37,8 +37,8 @@ from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
 """The samples of each satellite in the trial round."""
-USER_ALGORITHM_ROUND_COUNT = 4
-"""Whitening and measuring a range may take a round each. The round after a step reads its state."""
+USER_ALGORITHM_ROUND_COUNT = 3
+"""The first round may only measure, and only the round after a step reads the server's state."""
 WARM_UP_COUNT = 5
 """Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
 
