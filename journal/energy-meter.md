@@ -74,13 +74,13 @@ In a mesh of four satellites, 1.4 times the need reaches the target after one or
 (`tests/protocol/orbit/test_energy_meter.py`).
 
 This is `rings` under `planned`, with 600 satellites and 1,000 tiles each. The need is `energy_wh` without a fault or a budget. The leader
-crashes for good at half of that run's mission time, and the budget is twice the need. `check` passed on each finished run. They precede the estimate of retries.
+crashes for good at half of that run's mission time, and the budget is twice the need. `check` passed on each run. The first two precede the estimate of retries.
 
 | Seed | Need | Mission time without the fault | With it | `energy_wh` with it |
 |---|---|---|---|---|
 | 0 | 513 Wh | 2,181 s | 2,075 s | 398 Wh |
 | 1 | 539 Wh | 3,414 s | 6,759 s | 552 Wh |
-| 2 | 803 Wh | 2,754 s | Not measured to its end | |
+| 2 | 803 Wh | 2,754 s | 12,420 s, with one kill and `resume` | 1,252 Wh |
 
 No standby took over in any of the three, so each waited for a revocation: until 1,328 s, 3,893 s and 7,966 s. After the target, the ground polls the lost
 leader until `cluster.restoration_timeout_s`. I ended that with `resume --finish` in seed 0, and set the timeout to 10 s in the others.
