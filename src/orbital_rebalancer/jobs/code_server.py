@@ -183,7 +183,8 @@ def _correct_spec(code: StoredCode, name: str, spec: ModuleSpec | None) -> Modul
         spec = ModuleSpec(name, None, is_package=True)
         spec.submodule_search_locations = directories
     elif origin and (name in code.absent_modules or code.find_link(origin)):
-        return None
+        # Another process may have stored the module since the first test above.
+        return _build_spec(code, name, origin) if code.is_stored(origin) else None
     return spec
 
 
