@@ -68,3 +68,9 @@ A file write is atomic and durable, so no seed tests a missing sync.
 Length and hash still did not separate two finished logs that had diverged, if both had the same length and equal
 inventories. No seed reached that. An `Inventories` entry now holds the hash of the entry before it, so it
 depends on the whole chain. Comparing hashes alone is then no bug, and the seeded bug compares only the outcomes.
+
+## An open failure
+
+A second run of the 10,000 seeds, on later code, failed seed 8008031. A reopening is two appends, a `Continuation` and then `Limits`.
+Another host logged a later horizon between them, so host 0 was refused after it had appended. No result was wrong. One
+entry that holds both would end this.
