@@ -127,11 +127,12 @@ def test_satellites_do_not_share_the_replies_of_a_subprocess(tmp_path):
 def test_renamed_working_directory_does_not_fail_a_command(tmp_path):
     (directory := tmp_path / "old").mkdir()
     old_path, new_path = repr(str(directory)), repr(str(tmp_path / "new"))
-    write_plugin(
-        tmp_path, on_call=f"os.path.exists({old_path}) and os.rename({old_path}, {new_path})"
-    )
+    # Several processes call the policy at once, and only the first finds the directory.
+    on_call = f"with contextlib.suppress(FileNotFoundError): os.rename({old_path}, {new_path})"
+    write_plugin(tmp_path, "import contextlib", on_call)
     options = ["--set", f"import_directories=[{str(tmp_path)!r}]"]
     assert run_json_command("plan", *OPTIONS, *options, cwd=directory)["reaches_target"]
+    assert not directory.exists()
 
 
 def test_standard_output_may_be_closed_or_named_as_the_output():
