@@ -69,8 +69,9 @@ Length and hash still did not separate two finished logs that had diverged, if b
 inventories. No seed reached that. An `Inventories` entry now holds the hash of the entry before it, so it
 depends on the whole chain. Comparing hashes alone is then no bug, and the seeded bug compares only the outcomes.
 
-## An open failure
+## A reopening in two entries
 
-A second run of the 10,000 seeds, on later code, failed seed 8008031. A reopening is two appends, a `Continuation` and then `Limits`.
-Another host logged a later horizon between them, so host 0 was refused after it had appended. No result was wrong. One
-entry that holds both would end this.
+A second run of the 10,000 seeds, on later code, failed seed 8008031. A reopening was two appends, a `Continuation` and then `Limits`.
+Another host logged a later horizon between them, so host 0 was refused after it had appended. No result was wrong. The
+`Continuation` now holds the limits, so a command takes effect with one append or not at all. Retrying the second append would
+not have sufficed: the other host's horizon was higher, and a horizon cannot be lowered.

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Limits
-from orbital_rebalancer.records.log import Genesis
+from orbital_rebalancer.records.log import Continuation, Genesis
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.storage.run_registry import create_run
@@ -405,7 +405,8 @@ def test_waiting_host_restarts_under_the_limits_that_another_host_logs(start_hos
     summary = run_json_command("status", directories[0])
     assert "training.horizon_s = 300" in summary["reason"]
     assert (summary["mission_time_s"] > 200, summary["unscheduled_fault_count"]) == (True, 0)
-    assert [item.limits.horizon_s for item in read_records(directories[0], Limits)] == [200, 300]
+    changes = read_records(directories[0], Continuation | Limits)
+    assert [item.limits.horizon_s for item in changes] == [200, 300]
     assert all("horizon_s = 300" in (path / "scenario.toml").read_text() for path in directories)
     assert run_json_command("check", directories[0])["verdict"] == "passed"
 

@@ -1,5 +1,7 @@
 """Seeds of the start simulator, and one seeded bug for each rule of its oracle."""
 
+import subprocess
+import sys
 from collections import Counter
 
 import pytest
@@ -38,6 +40,13 @@ def test_real_job_passes_the_checker(index):
     result = run_start_seed(FIRST_START_SEED + index * REAL_SEED_STRIDE)
     assert result.failures == []
     assert result.coverage["examined_events"] > 0
+
+
+def test_limits_of_another_host_cannot_split_a_reopening():
+    """The seed needs the product's built-in scenario, which conftest.py replaces."""
+    command = [sys.executable, "-m", "orbital_rebalancer.simulation", "--seeds", "8008031"]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert "1 of 1 seeds passed" in process.stdout, process.stdout + process.stderr
 
 
 def test_seed_replays_exactly():

@@ -93,7 +93,7 @@ class Restore(msgspec.Struct, frozen=True):
 
 
 class Reopen(msgspec.Struct, frozen=True):
-    """Host 0 validates limits, withdraws its summary, and appends a Continuation and limits."""
+    """Host 0 validates limits, withdraws its summary, and appends a Continuation with them."""
 
     limits: StoppingLimits | None
     polls_satellites: bool = True

@@ -67,7 +67,7 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     run_id: str = ""
     """Random, and so unique to this run. Empty before format version 8."""
     limits: StoppingLimits | None = None
-    """They hold until a Limits entry. None before format version 8."""
+    """They hold until another entry has limits. None before format version 8."""
 
 
 class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -307,6 +307,8 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     previous_hash: bytes
     polls_satellites: bool = True
     """False if the job is reopened only to copy model files, so that no epoch follows."""
+    limits: StoppingLimits | None = None
+    """If set, they replace the earlier ones. No other host can then append between the two."""
 
 
 ChainRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery

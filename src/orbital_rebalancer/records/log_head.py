@@ -6,7 +6,14 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from orbital_rebalancer.records.facts import Limits, StoppingLimits
-from orbital_rebalancer.records.log import FinishStatus, Genesis, decode_log_record, find_finish
+from orbital_rebalancer.records.log import (
+    Continuation,
+    FinishStatus,
+    Genesis,
+    LogRecord,
+    decode_log_record,
+    find_finish,
+)
 
 
 class LogHead(msgspec.Struct, frozen=True, kw_only=True):
@@ -29,6 +36,11 @@ def hash_payload(payload: bytes) -> bytes:
     return hashlib.sha256(payload).digest()
 
 
+def get_new_limits(record: LogRecord) -> StoppingLimits | None:
+    """Return the limits that apply from record on, or None if it leaves them unchanged."""
+    return record.limits if isinstance(record, Genesis | Continuation | Limits) else None
+
+
 def build_log_head(
     length: int, first_indices: Iterable[int], read_payload: Callable[[int], bytes]
 ) -> LogHead:
@@ -37,7 +49,7 @@ def build_log_head(
         return LogHead()
     indices = sorted({index for index in first_indices if index < length})
     records = map(decode_log_record, map(read_payload, indices))
-    limits = [record.limits for record in records if isinstance(record, Genesis | Limits)]
+    limits = list(map(get_new_limits, records))
     finish = find_finish(map(read_payload, reversed(range(length))))
     return LogHead(
         length=length,

@@ -174,14 +174,14 @@ class HostStart:
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
         if log.deployment.host_index == 0:  # A backup can have a summary although the log is open.
             remove_summary(self._directory)
-        records: list[Continuation | Limits] = [Limits(limits=step.limits)] if step.limits else []
-        if isinstance(step, Reopen):
-            records.insert(
-                0, Continuation(previous_hash=b"", polls_satellites=step.polls_satellites)
+        record = (
+            Continuation(
+                previous_hash=b"", polls_satellites=step.polls_satellites, limits=step.limits
             )
-        if all(
-            log.append_record(record, index) for index, record in enumerate(records, head.length)
-        ):
+            if isinstance(step, Reopen)
+            else Limits(limits=step.limits)
+        )
+        if log.append_record(record, head.length):
             self._command = Command()
 
     def _verify_limits(self, limits: StoppingLimits) -> bool:

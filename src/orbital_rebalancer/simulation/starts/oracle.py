@@ -21,7 +21,7 @@ from msgspec.structs import asdict
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.energy_meter import compute_charged_wh
-from orbital_rebalancer.records.facts import Inventories, Limits, StoppingLimits
+from orbital_rebalancer.records.facts import Inventories, StoppingLimits
 from orbital_rebalancer.records.log import (
     Finish,
     Genesis,
@@ -29,7 +29,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
     get_stopping_limits,
 )
-from orbital_rebalancer.records.log_head import hash_payload
+from orbital_rebalancer.records.log_head import get_new_limits, hash_payload
 from orbital_rebalancer.simulation.starts.memory_files import (
     EMPTY_LOG_FILE,
     Directory,
@@ -71,8 +71,7 @@ def find_outcome(entries: Sequence[Entry]) -> str | None:
 
 
 def list_limits(entries: Sequence[Entry]) -> list[StoppingLimits]:
-    records = (entry.record for entry in entries)
-    return [r.limits for r in records if isinstance(r, Genesis | Limits) and r.limits is not None]
+    return [limits for entry in entries if (limits := get_new_limits(entry.record))]
 
 
 class Oracle:
@@ -142,8 +141,8 @@ class Oracle:
         if isinstance(record, Genesis):
             self._begun_run_ids.add(record.run_id)
         self._verify_membership(process, entries)
-        if isinstance(record, Limits):
-            self._verify_new_limits(process, entries[:-1], record.limits)
+        if not isinstance(record, Genesis) and (limits := get_new_limits(record)):
+            self._verify_new_limits(process, entries[:-1], limits)
 
     def _verify_new_limits(
         self, process: CommandProcess, entries: list[Entry], limits: StoppingLimits
@@ -273,7 +272,7 @@ class Oracle:
     def _verify_refusal(self, process: CommandProcess) -> None:
         self._require(not process.appended_count, "refusal", "a refused command has appended")
         entries = self.read_entries(process.root.directory)
-        if any(isinstance(e.record, Limits) and e.step > process.start_step for e in entries):
+        if list_limits([entry for entry in entries[1:] if entry.step > process.start_step]):
             return  # The command was valid until another one changed the limits.
         before, after = process.initial_directory.files, process.root.directory.files
         if SCENARIO_FILE not in before and self._has_concurrent_launch(process):
