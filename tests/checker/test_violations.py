@@ -36,6 +36,7 @@ COMPLETE_JOURNAL_BYTES = 2**40
 EDITS = []
 expect_code = partial(register_edit, EDITS)
 CODES_TESTED_SEPARATELY = {
+    "action-during-outage",
     "fault-mismatch",
     "wrong-training-charge",
     "summary-mismatch",

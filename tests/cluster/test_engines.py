@@ -17,6 +17,12 @@ from orbital_rebalancer.runtime.unsynced_files import MARKER_NAME
 EXAMPLES = Path(__file__).parents[2] / "examples"
 IMPORT_SETTINGS = {"import_directories": json.dumps([str(SCENARIO.parent), str(EXAMPLES)])}
 NO_ARCHIVE = {"ground.archive": "false"}
+BURSTS = {
+    "faults.contact_failure_share": 0.05,
+    "faults.ground_contact_failure_share": 0.1,
+    "faults.satellite_outage_share": 0.05,
+    "faults.burst_s": 30,
+}
 NODE_FAULTS = [
     "2.5,crash,sat0;sat4,40",
     "60,pause,sat2,40",
@@ -41,6 +47,8 @@ CASES = {
     "disk_faults_without_archive": (NO_ARCHIVE | {"training.horizon_s": 400}, DISK_FAULTS),
     "random_faults": ({"faults.random_per_epoch": 1, "training.horizon_s": 600}, []),
     "orbit": (ORBIT_SETTINGS, ["40,crash,leader,30", "90,wipe_live_disk,sat3,"]),
+    "bursts": (BURSTS | {"training.horizon_s": 400}, []),
+    "orbit_bursts": (ORBIT_SETTINGS | BURSTS | {"training.horizon_s": 400}, []),
     "budget": (ORBIT_SETTINGS | {"training.energy_budget_wh": 15}, []),
     "custom_algorithm": (
         IMPORT_SETTINGS
@@ -89,7 +97,7 @@ def test_engines_give_the_same_summary(start_engine, tmp_path, case):
         assert (summary["engine"], summary["violations"]) == (engine, [])
         assert summary["round_count"] > 0 == summary["unscheduled_fault_count"]
     assert select_results(summaries[0]) == select_results(summaries[1])
-    assert summary["fault_count"] >= len(fault_rows) + (case == "random_faults")
+    assert summary["fault_count"] >= len(fault_rows) + (case == "random_faults" or "bursts" in case)
     assert ("energy_budget_wh" in summary["reason"]) == (case == "budget")
     tables = [(tmp_path / engine / "transfers.csv").read_text() for engine in ENGINES]
     assert tables[0] == tables[1]

@@ -1,11 +1,13 @@
 """Scheduled disk faults accept a satellite directory that was deleted during a stop."""
 
 import contextlib
+from functools import partial
 from unittest import mock
 
 import numpy as np
 import pytest
 
+from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.history import DiskDamaged, read_events
@@ -22,6 +24,7 @@ from orbital_rebalancer.scenario.faults import Fault
 def test_disk_fault_applies_to_a_deleted_directory(tmp_path, kind):
     job = mock.Mock(faults=[Fault(5.0, kind, (0,), False, 1.0)], list_intact_tiles=None)
     job.initial_ranges, job.dataset.spec.record_byte_count = [[(0, 4)]], 200
+    job.build_fault_schedule = partial(FaultSchedule, job.faults)
     directory, path = RunDirectory(tmp_path), tmp_path / "history.jsonl"
     host = Host(job, mock.Mock(), ClusterTopology(1, 1, 1, 0), directory, path, mock.Mock())
     with contextlib.closing(HistoryWriter(path)) as history:

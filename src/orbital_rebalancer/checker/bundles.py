@@ -1,6 +1,7 @@
 """Follows each bundle's parcels from its origin, and checks their sizes and contacts."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -61,8 +62,10 @@ class BundleCheck:
         history: History,
         contacts: RecordArray,
         nominal_ratio: float,
+        is_downlink_lost: Callable[[ParcelSent], bool],
         findings: Findings,
     ) -> None:
+        self._is_downlink_lost = is_downlink_lost
         self._log, self._history, self._contacts = log, history, contacts
         self._nominal_ratio, self._findings = nominal_ratio, findings
         self.bundles: dict[str, Bundle] = {}
@@ -143,7 +146,10 @@ class BundleCheck:
         if bundle.get_arrival_s(source, parcel.index) > start_s:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
-        is_received = target == ground or _get_receive_load(parcel) in self._first_loads
+        if target == ground:
+            is_received = not self._is_downlink_lost(parcel)
+        else:
+            is_received = _get_receive_load(parcel) in self._first_loads
         if is_received and not self._is_cut(parcel, arrival_s):
             self.received_parcels.append(parcel)
             arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))

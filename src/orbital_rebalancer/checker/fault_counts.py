@@ -87,7 +87,7 @@ def check_logged_faults(
     entries = _list_fault_entries(log)
     recorded = set(map(astuple, history.list_events(FaultInjected)))
     logged = {astuple(fault) for entry in entries for fault in entry.scheduled}
-    if logged and not (scenario.faults.schedule or scenario.faults.random_per_epoch):
+    if logged and not scenario.faults.has_faults:
         message = "the log has a scheduled fault, but the scenario has none"
         findings.add_violation("fault-mismatch", message)
     for fields in sorted(logged - recorded, key=str):

@@ -26,7 +26,7 @@ _CODES = {
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
     "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
     "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap "
-    "wrong-training-charge",
+    "wrong-training-charge action-during-outage",
     "records": "history-malformed history-incomplete unlogged-plan summary-mismatch fault-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}

@@ -9,6 +9,7 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.bundles import BundleCheck
+from orbital_rebalancer.checker.bursts import BurstCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
 from orbital_rebalancer.checker.charges import check_charges, compute_nominal_ratio
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
@@ -74,7 +75,9 @@ class Replay:
         self._steps = list_step_intervals(log, history)
         self._traffic = Traffic(log, history, findings)
         nominal_ratio = compute_nominal_ratio(scenario, log)
-        self._bundles = BundleCheck(log, history, contacts, nominal_ratio, findings)
+        self._bursts = BurstCheck(scenario, log.satellite_count, findings)
+        is_lost = self._bursts.is_downlink_lost
+        self._bundles = BundleCheck(log, history, contacts, nominal_ratio, is_lost, findings)
         overhead_s = scenario.ground.round_overhead_s
         self._leases = LeaseCheck(log, history, self._bundles, overhead_s, findings)
         self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
@@ -114,6 +117,7 @@ class Replay:
             min_participation = self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, min_participation, findings)
             check_links(log, history, self._traffic, self._bundles.parcels, contacts, findings)
+            self._bursts.check_run(history, self._bundles, contacts)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             check_training_charges(self._scenario, log, rates, findings)
             self._check_routes(contacts)
@@ -159,8 +163,7 @@ class Replay:
         self, verified: Inventory, inventories: dict[int, Recovered], satellites: range
     ) -> tuple[Findings, DebitSummary]:
         """Check the battery, the tile events and the final store of each of satellites."""
-        history, faults, findings = self._history, self._scenario.faults, Findings()
-        has_faults = bool(faults.schedule or faults.random_per_epoch)
+        history, has_faults, findings = self._history, self._scenario.faults.has_faults, Findings()
         context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
         computations = np.concatenate((self._intervals, self._debited_steps))
         actions = self._energy.list_actions(satellites, computations)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.execution.bursts import SatelliteOutages
 from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
@@ -65,6 +66,11 @@ def _has_ended(fault: Fault, time_s: float) -> bool:
     return fault.time_s <= time_s and fault.end_s <= time_s + ROUNDING_TOLERANCE_S
 
 
+def _build_event(key: str, fault: Fault) -> FaultInjected:
+    targets = (fault.targets, fault.includes_coordinator)
+    return FaultInjected(key, fault.kind, *targets, fault.time_s, fault.duration_s)
+
+
 class FaultSchedule:
     """Pure bookkeeping for the host that runs satellites."""
 
@@ -74,7 +80,9 @@ class FaultSchedule:
         satellites: range,
         checkpoint: FaultCheckpoint | None = None,
         horizon_s: float = math.inf,
+        outages: SatelliteOutages | None = None,
     ) -> None:
+        self._outages, self._outages_begun_s = outages, -1.0
         self.checkpoint = checkpoint or FaultCheckpoint()
         self._epoch, self._epoch_start_s = 0, 0.0
         self._has_begun = False
@@ -119,7 +127,7 @@ class FaultSchedule:
         reached_s = start_s
         if not is_led_by_ground and start_s == deadline_s < self.checkpoint.start_s < math.inf:
             reached_s = deadline_s = self.checkpoint.start_s  # a new time service lags behind
-        plan_fault_ids = set(random_faults)
+        plan_fault_ids, previous_s = set(random_faults), self.checkpoint.start_s
         random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
@@ -162,6 +170,7 @@ class FaultSchedule:
         unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
+        self._advance_outages(previous_s, reached_s, deadline_s, boundary)
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
             self._arm_ground_outages([key for _, key in due], start_s, boundary)
@@ -192,6 +201,28 @@ class FaultSchedule:
             ],
         )
 
+    def _advance_outages(
+        self, previous_s: float, start_s: float, deadline_s: float, boundary: Boundary
+    ) -> None:
+        """Outages follow from the times of the two boundaries alone, so none is kept."""
+        if self._outages is None:
+            return
+        begun_s, self._outages_begun_s = (
+            self._outages_begun_s,
+            max(self._outages_begun_s, deadline_s),
+        )
+        for key, fault in self._outages.iterate_faults(
+            min(begun_s, previous_s, start_s), deadline_s
+        ):
+            if fault.time_s > begun_s:
+                boundary.begun.append(_build_event(key, fault))
+            satellites = self._list_local_targets(fault)
+            if previous_s <= fault.time_s < start_s:
+                boundary.fired.extend((key, fault, satellite) for satellite in satellites)
+            if start_s < fault.end_s:
+                boundary.armed.append(fault)
+                boundary.dead.update(satellites if fault.time_s < start_s else ())
+
     def _is_between_plans(self, index: int, plan_faults: dict[str, Fault], start_s: float) -> bool:
         """Whether no plan contains the time_s of a row with roles. False once it has ended."""
         fault = self._rows[index]
@@ -219,7 +250,11 @@ class FaultSchedule:
         times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
         times_s += self._snapshot_times_s.values()
         ground_recovery_s, stations_s = 0.0, dict[int, float]()
-        for fault in self._active.values():
+        faults = list(self._active.values())
+        if self._outages is not None and boundary_s < math.inf:
+            faults += (fault for _, fault in self._outages.iterate_faults(boundary_s, boundary_s))
+            times_s.append(self._outages.find_next_start_s(boundary_s))
+        for fault in faults:
             firing_s = math.nextafter(fault.time_s, math.inf)
             end_s = max(fault.end_s, firing_s)
             times_s += fault.time_s, firing_s, end_s
@@ -243,9 +278,7 @@ class FaultSchedule:
     def _begin_fault(self, key: str, fault: Fault, boundary: Boundary) -> None:
         if key not in self._begun_ids and (fault.targets or fault.includes_coordinator):
             self._begun_ids.add(key)
-            targets = (fault.targets, fault.includes_coordinator)
-            interval = (fault.time_s, fault.duration_s)
-            boundary.begun.append(FaultInjected(key, fault.kind, *targets, *interval))
+            boundary.begun.append(_build_event(key, fault))
 
     def _advance_fault(self, key: str, start_s: float, boundary: Boundary) -> None:
         fault = self._active[key]

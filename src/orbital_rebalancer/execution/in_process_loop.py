@@ -5,7 +5,6 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any
 
-from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
@@ -117,7 +116,7 @@ class InProcessLoop(ABC):
     ) -> bool:
         """Begin the attempt of tag, and return whether an earlier term has begun the same plan."""
         self._executor.begin_attempt(tag)
-        self._executor.gate = FaultGate(boundary.armed, None, self._satellite_count)
+        self._executor.gate = self.job.build_gate(boundary.armed, None)
         self._executor.timeline = timeline
         self._executor.down_satellites = boundary.dead | boundary.paused
         self._leader_fault = boundary.leader_fault

@@ -1,7 +1,7 @@
 """Everything that the processes of a run share, and the configuration of each."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from pathlib import Path
@@ -13,6 +13,9 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.execution.bursts import LinkBursts, SatelliteOutages
+from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -78,7 +81,26 @@ class Job:
 
     @property
     def has_faults(self) -> bool:
-        return bool(self.faults or self.scenario.faults.random_per_epoch)
+        settings = self.scenario.faults
+        return bool(self.faults) or settings.has_random_faults or settings.has_bursts
+
+    @cached_property
+    def _link_bursts(self) -> LinkBursts | None:
+        scenario, count = self.scenario, self.world.satellite_count
+        return LinkBursts(scenario, count) if scenario.faults.has_link_bursts else None
+
+    def build_gate(self, armed_faults: Iterable[Fault], satellite: int | None) -> FaultGate:
+        """Return the gate of satellite or, if that is None, of the coordinator."""
+        return FaultGate(armed_faults, satellite, self.world.satellite_count, self._link_bursts)
+
+    def build_fault_schedule(
+        self, satellites: range, checkpoint: FaultCheckpoint | None
+    ) -> FaultSchedule:
+        scenario, outages = self.scenario, None
+        if scenario.faults.satellite_outage_share:
+            outages = SatelliteOutages(scenario, self.world.satellite_count)
+        horizon_s = scenario.training.horizon_s
+        return FaultSchedule(self.faults, satellites, checkpoint, horizon_s, outages)
 
     def get_energy_model(self, satellite: int) -> EnergyModel:
         """Return the model of satellite alone, which is built once."""

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
 from orbital_rebalancer.records.log import Plan
@@ -39,24 +40,34 @@ def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[s
     if isinstance(effect, AdvanceClock):
         return {}
     schedule = effect.plan.schedule
-    faults = draw_faults(job.scenario, effect.plan, job.world.satellite_count)
+    count = job.world.satellite_count
+    faults = draw_faults(job.scenario, effect.plan, count, effect.earlier_deadline_s)
     for index, fault in job.role_faults.items():
         if effect.earlier_deadline_s < fault.time_s <= schedule.deadline_s:
             faults[f"role-{index}"] = _resolve_roles(fault, schedule)
     return faults
 
 
-def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[str, Fault]:
-    """Return the faults of plan by id. They depend only on the seed and the plan."""
+def draw_faults(
+    scenario: Scenario, plan: Plan, satellite_count: int, earlier_deadline_s: float = -1.0
+) -> dict[str, Fault]:
+    """Return the faults of plan by id. They depend only on the seed and the plans.
+
+    Earlier plans, of any fork, have drawn faults.random_per_hour up to earlier_deadline_s.
+    """
     settings, schedule = scenario.faults, plan.schedule
-    if plan.attempt > 0 or len(schedule.hops) == 0 or not settings.random_per_epoch:
+    covered_s = max(schedule.deadline_s - max(schedule.start_s, earlier_deadline_s), 0.0)
+    mean_count = settings.random_per_hour * covered_s / HOUR_S
+    mean_count += 0.0 if plan.attempt else settings.random_per_epoch
+    if len(schedule.hops) == 0 or not mean_count:
         return {}
     if schedule.is_restoration:  # new losses in every epoch would never let the job finish
         return {}
-    rng = np.random.default_rng([scenario.seed, plan.epoch, *b"faults"])
+    plan_id = f"{plan.epoch}.{plan.attempt}" if plan.attempt else plan.epoch
+    rng = np.random.default_rng([scenario.seed, plan.epoch, *b"faults", *[1] * plan.attempt])
     tile_hops = schedule.select_tile_hops()
     faults = {}
-    for index in range(rng.poisson(settings.random_per_epoch)):
+    for index in range(rng.poisson(mean_count)):
         hops = tile_hops if len(tile_hops) and rng.random() < TRANSFER_SHARE else schedule.hops
         hop = hops[rng.integers(len(hops))]
         ends = sorted((int(hop["source"]), int(hop["target"])))
@@ -77,5 +88,5 @@ def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[st
             targets = [] if schedule.leader is None else [schedule.leader]
             time_s = schedule.deadline_s if rng.random() < 0.5 else time_s
         fault = Fault(time_s, kind, tuple(targets), not targets, duration_s)
-        faults[f"random-{plan.epoch}-{index}"] = fault
+        faults[f"random-{plan_id}-{index}"] = fault
     return faults

@@ -59,6 +59,6 @@ def must_load_role(job: Job, state: SavedState) -> bool:
     """
     settings = job.scenario.faults
     kinds = {fault.kind for fault in job.faults}
-    kinds.update(settings.random_kinds if settings.random_per_epoch else ())
+    kinds.update(settings.random_kinds if settings.has_random_faults else ())
     may_lead = job.scenario.training.aggregator != "ground"
     return bool(state.parts) or (may_lead and not kinds.isdisjoint(LIVE_DISK_FAULT_KINDS))

@@ -232,7 +232,8 @@ class ClusterState(NamedTuple):
     timeline: FaultTimeline
     down_satellites: set[int]
     """Those that cannot serve a call, because their process is stopped or their disk is full."""
-    is_link_cut: Callable[[int, int, float], bool]
+    is_link_cut: Callable[[int, int, float, float], bool]
+    """Of the source, the target, and the start and end of a hop."""
 
     def get_recovery_s(self, satellite: int) -> float:
         return self.timeline.recoveries_s.get(satellite, 0.0)

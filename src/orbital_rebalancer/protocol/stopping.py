@@ -42,7 +42,7 @@ class StoppingRule:
         self._scenario, self._settings, self._committed = scenario, scenario.training, committed
         self.target_epoch: int | None = None
         """The epoch that reached the target within the horizon. Later ones only restore tiles."""
-        self._has_failures = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
+        self._has_failures = scenario.faults.has_faults
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         """The satellites that may have lost tiles which the job can still restore or return."""
         self._provisional_losses: dict[int, tuple[int, Ranges]] = {}

@@ -107,8 +107,7 @@ class LogSummary:
             finish.status not in ("horizon", "infeasible")
             or "training.energy_budget_wh" in finish.reason
             or self.committed.silent.any()
-            or scenario.faults.schedule
-            or scenario.faults.random_per_epoch
+            or scenario.faults.has_faults
             or scenario.planner.policy == "full-first"
         )
         if idle_s <= last_round_s or has_other_cause:

@@ -119,9 +119,11 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield ["training.flops"], 'training.aggregator is "ground"'
     if scenario.planner.calibration or scenario.planner.predictor != "builtin":
         yield ["planner.pilot"], "planner.calibration or planner.predictor replaces the pilot"
-    if not scenario.faults.random_per_epoch:
+    if not scenario.faults.has_random_faults:
         keys = ["faults.random_kinds", "faults.random_max_duration_s"]
-        yield keys, "faults.random_per_epoch is 0"
+        yield keys, "faults.random_per_epoch is 0, and so is faults.random_per_hour"
+    if not scenario.faults.has_bursts:
+        yield ["faults.burst_s"], "the three shares in [faults] are 0"
 
 
 def _apply_manifest_rules(columns: Sequence[str]) -> Iterator[tuple[list[str], str]]:

@@ -14,7 +14,6 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from orbital_rebalancer.base.errors import ViolationError
-from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.attempt import ConflictError
@@ -304,7 +303,7 @@ class CoordinatorProcess:
             reply = replies.get(index)
             down = reply.down_satellites if reply else topology.get_satellites(index)
             self._executor.down_satellites.update(down)
-        self._executor.gate = FaultGate(own_link.ready.armed_faults, None, topology.satellite_count)
+        self._executor.gate = self._host.job.build_gate(own_link.ready.armed_faults, None)
         self._executor.timeline = own_link.ready.timeline
         self._fault = own_link.ready.leader_fault
         if is_repeat := any(reply.is_repeat for reply in replies.values()):

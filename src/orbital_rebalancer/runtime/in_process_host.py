@@ -142,5 +142,5 @@ class InProcessHost(InProcessLoop):
                 continue
             if satellite not in self.children:
                 self.children[satellite] = _Satellite(self, satellite, is_fresh=False)
-            self.children[satellite].arm_faults(FaultGate(boundary.armed, satellite, count))
+            self.children[satellite].arm_faults(self.job.build_gate(boundary.armed, satellite))
         return boundary, self._injector.schedule.build_timeline(count)

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from orbital_rebalancer.base.files import replace_file, sync_path
-from orbital_rebalancer.execution.fault_schedule import Boundary, FaultSchedule
+from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
@@ -59,8 +59,7 @@ class StoreInjector:
         self._history = history
         self._disks = DiskInjector(host.job, host.directory, history)
         checkpoint = read_fault_checkpoint(host.directory)
-        horizon_s = host.job.scenario.training.horizon_s
-        self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint, horizon_s)
+        self.schedule = host.job.build_fault_schedule(host.satellites, checkpoint)
         self._is_first_attempt = True
         host.fault_directory.mkdir(exist_ok=True)
         sync_path(host.directory.root)

@@ -12,7 +12,6 @@ from typing import Any
 import msgspec
 
 from orbital_rebalancer.base.scratch import trim_heap
-from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     CallMessage,
@@ -166,8 +165,9 @@ class SatelliteProcess(SatelliteNode):
         """Read the faults that the launcher has armed for its latest attempt."""
         host = self._host
         armed = _FAULT_DECODER.decode(host.armed_faults_path.read_bytes())
-        self._gate = FaultGate(armed.faults, self._satellite, host.topology.satellite_count)
-        self._armed_tag = armed.tag
+        if armed.tag != self._armed_tag:  # A gate remembers the streams that it has cut.
+            self._gate = host.job.build_gate(armed.faults, self._satellite)
+            self._armed_tag = armed.tag
 
     def _process_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
         is_call = isinstance(event, CallMessage)

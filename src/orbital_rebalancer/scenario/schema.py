@@ -422,6 +422,11 @@ class FaultSettings(Section, frozen=True):
     random_per_epoch: Annotated[
         float, Meta(ge=0, le=1e5), describe_key("Mean number of seeded random faults per epoch.")
     ] = 0.0
+    random_per_hour: Annotated[
+        float,
+        Meta(ge=0, le=1e6),
+        describe_key("Mean number of further random faults per mission hour that plans cover."),
+    ] = 0.0
     random_kinds: Annotated[
         tuple[FaultKind, ...], Meta(min_length=1), describe_key("Kinds of random faults.")
     ] = (
@@ -429,6 +434,36 @@ class FaultSettings(Section, frozen=True):
         "wipe_disk", "stale_disk", "corrupt_disk", "full_disk",
     )  # fmt: skip
     random_max_duration_s: Annotated[Positive, describe_key("Longest random fault.")] = 120.0
+    contact_failure_share: Annotated[
+        Share, describe_key("Mean share of the crosslink contacts that are down, unannounced.")
+    ] = 0.0
+    ground_contact_failure_share: Annotated[
+        Share, describe_key("Mean share of the ground passes that are down, unannounced.")
+    ] = 0.0
+    satellite_outage_share: Annotated[
+        float, Meta(ge=0, lt=1), describe_key("Mean share of the satellites that are down.")
+    ] = 0.0
+    burst_s: Annotated[
+        float,
+        Meta(ge=1, le=1e9),
+        describe_key("Duration of one failure under these three shares. Failures may adjoin."),
+    ] = 240.0
+
+    @property
+    def has_random_faults(self) -> bool:
+        return bool(self.random_per_epoch or self.random_per_hour)
+
+    @property
+    def has_link_bursts(self) -> bool:
+        return bool(self.contact_failure_share or self.ground_contact_failure_share)
+
+    @property
+    def has_bursts(self) -> bool:
+        return self.has_link_bursts or self.satellite_outage_share > 0
+
+    @property
+    def has_faults(self) -> bool:
+        return bool(self.schedule) or self.has_random_faults or self.has_bursts
 
 
 class ClusterSettings(Section, frozen=True):

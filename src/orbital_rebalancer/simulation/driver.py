@@ -100,8 +100,7 @@ class InProcessCluster(InProcessLoop):
         self.start_leader()
 
     def _build_fault_schedule(self, checkpoint: FaultCheckpoint | None) -> FaultSchedule:
-        job, satellites = self.job, range(self.job.world.satellite_count)
-        return FaultSchedule(job.faults, satellites, checkpoint, job.scenario.training.horizon_s)
+        return self.job.build_fault_schedule(range(self.job.world.satellite_count), checkpoint)
 
     def start_satellite(self, satellite: int) -> SatelliteExecutor:
         """Return a new executor that has recovered from the disk of satellite."""
@@ -176,7 +175,7 @@ class InProcessCluster(InProcessLoop):
             self._killed.remove(satellite)
             self.satellites[satellite] = self.start_satellite(satellite)
         for satellite, node in enumerate(self._nodes):
-            node.gate = FaultGate(boundary.armed, satellite, count)
+            node.gate = self.job.build_gate(boundary.armed, satellite)
         is_repeat = self._prepare_leader(effect.tag, boundary, self._schedule.build_timeline(count))
         return effects.AttemptConditions(boundary.outage_s, is_repeat, self._collector.faults)
 

@@ -338,7 +338,9 @@ class TimeService:
         is_sent = False
         reply: Status | None = None
         if hop.segments:
-            is_open = not state.is_link_cut(hop.source, hop.target, self._time_s)
+            is_open = not state.is_link_cut(
+                hop.source, hop.target, hop.segments[0][0], self._time_s
+            )
             is_complete = hop.is_complete and is_open
             is_delivered = is_complete and target not in state.down_satellites
             link = hop.source, hop.target, hop.segments
