@@ -26,9 +26,9 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
     """Return the ids of the round's tiles, and the checksum of its update."""
     header = SimpleNamespace(round=SimpleNamespace(recipe=RECIPE), model_version=version)
     broadcast = build_broadcast(FLEET.layout, FLEET.state, RECIPE, np.array([quotas]))
-    rng, owned = np.random.default_rng(version), list(owned)
+    owned = list(owned)
     handler = train_round(
-        FLEET.model, header, broadcast, owned, CLASS_OFFSETS, quotas, rng, 0.0, compute_update
+        FLEET.model, header, broadcast, owned, CLASS_OFFSETS, quotas, (0, 0), 0.0, compute_update
     )
     result = None
     try:
@@ -42,7 +42,7 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
                     tiles = TILES[list_tile_ids(effect.ranges)]
                     result = np.pad(tiles, ((0, 0), (0, CHECKSUM_BYTES)))
                 case effects.Train():
-                    result = effect.compute_update(load_client_state(disk, version))
+                    result = effect.step.compute_result(effect.compute_update)
                     save_client_state(disk, version, result.client_state)
     except StopIteration as stop:
         contribution = stop.value

@@ -6,14 +6,14 @@ from msgspec.structs import replace
 from round_support import Fleet
 from safetensors.numpy import load, save
 
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
-from orbital_rebalancer.training.class_balance import compute_class_balance
+from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import build_recipe
-from orbital_rebalancer.training.round import DivergenceError
 
 SCENARIO = load_scenario()
 
@@ -79,7 +79,8 @@ def test_switching_algorithms_keeps_the_model_and_drops_the_optimizer_state():
 def test_class_that_misses_a_round_gets_no_probability():
     recipe = Recipe(logit_adjustment=0.0, max_class_weight=10.0)
     round_mix = np.array([0.75, 0.25, 0], np.float32)
-    weights, offsets = compute_class_balance(recipe, np.array([0, 0]), round_mix)
+    weights = compute_class_weights(recipe, round_mix)
+    offsets = compute_logit_offsets(recipe, np.array([2, 0, 0]), round_mix, weights)
     np.testing.assert_allclose(weights * round_mix, [0.5, 0.5, 0], rtol=1e-6)
     np.testing.assert_allclose(np.exp(offsets), [0.5, 0.5, 0], atol=2e-4)
 

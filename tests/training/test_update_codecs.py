@@ -42,7 +42,7 @@ def draw_updates(magnitudes, seed=0):
 def encode_updates(codec, updates, sample_counts, ranges, seed):
     grid, rng = UpdateGrid(max(sample_counts), ranges, seed), np.random.default_rng(seed)
     pairs = zip(updates, sample_counts, strict=True)
-    return [codec.encode(update, sample_count, grid, rng) for update, sample_count in pairs]
+    return [codec.encode(*pair, grid, rng).pack_values() for pair in pairs]
 
 
 def test_fixed_point_update_has_the_documented_values():
@@ -166,12 +166,13 @@ def test_mean_of_kronecker_factors_beyond_their_range_is_unbiased():
     rng, means = np.random.default_rng(0), []
     for seed in range(2000):
         grid = UpdateGrid(1.0, np.ones_like(codec.initial_ranges), seed)
-        mean, _ = codec.decode(add_updates([codec.encode(each, 1, grid, rng) for each in updates]))
+        terms = [codec.encode(update, 1, grid, rng).pack_values() for update in updates]
+        mean, _ = codec.decode(add_updates(terms))
         means.append(mean.statistics[name])
     np.testing.assert_allclose(np.mean(means, axis=0), factors.mean(axis=0), atol=0.3)
 
 
 def test_sum_of_peak_words_bounds_the_largest_peak():
     peaks = np.exp2(np.random.default_rng(0).uniform([-24, -24, 3], [-20, 13, 3], (1000, 3)))
-    ratios = decode_peaks(sum(map(encode_peaks, peaks))) / peaks.max(axis=0)
+    ratios = decode_peaks(np.sum([encode_peaks(row) for row in peaks], axis=0)) / peaks.max(axis=0)
     assert ((ratios >= 1) & (ratios <= 2)).all()

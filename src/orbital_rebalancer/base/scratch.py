@@ -17,6 +17,8 @@ from orbital_rebalancer.base.system_limits import is_overcommit_disabled, list_a
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
 _MIN_MAPPED_BYTES = 2**17
+RETAINED_SCRATCH_BYTES = 2**18
+"""Enough for one tile of patch_cnn, whose gradient takes less time than zeroing a huge page."""
 _HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**26, 25
 _LIBC = ctypes.CDLL(None)
 _MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
@@ -90,7 +92,8 @@ class Scratch:
 
     def __init__(self) -> None:
         self._mappings: list[mmap.mmap] = []
-        self._unused: ByteArray = np.empty(0, np.uint8)
+        mapping = mmap.mmap(-1, RETAINED_SCRATCH_BYTES, mmap.MAP_PRIVATE)
+        self._unused: ByteArray = np.frombuffer(mapping, np.uint8)
 
     def allocate(self, *shape: int) -> Float32Array:
         """Return zeros that start on a cache line, so that no result depends on the allocator."""
@@ -103,6 +106,6 @@ class Scratch:
         return memory.view(np.float32).reshape(shape)
 
     def release(self) -> None:
-        """Free the memory. Every array reads as zeros afterwards."""
+        """Free the memory beyond RETAINED_SCRATCH_BYTES, whose arrays then read as zeros."""
         for mapping in self._mappings:
             mapping.madvise(mmap.MADV_DONTNEED)

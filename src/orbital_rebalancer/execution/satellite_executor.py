@@ -32,7 +32,7 @@ from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
-from orbital_rebalancer.training.round import ClientResult
+from orbital_rebalancer.training.client_round import ClientResult
 
 
 class Environment(Protocol):
@@ -107,6 +107,13 @@ def execute_send(
     environment.send_frame(endpoint, frame)
 
 
+def compute_result(effect: effects.Train) -> ClientResult | None:
+    try:
+        return effect.step.compute_result(effect.compute_update)
+    except DivergenceError:
+        return None
+
+
 class SatelliteExecutor:
     """Connects a SatelliteMachine to its store and environment."""
 
@@ -130,6 +137,8 @@ class SatelliteExecutor:
         """Per endpoint, the tag of the last message to it."""
         self._call_tags: dict[int, Tag] = {}
         self._role: RoleExecutor | None = None
+        self._training: tuple[effects.Effects[None], int] | None = None
+        """The handler that awaits finish_training, and its model version."""
 
     def handle_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
         """Process a message or an expired deadline."""
@@ -154,7 +163,34 @@ class SatelliteExecutor:
 
     def train(self) -> None:
         """Run the machine's pending training step."""
-        self._run_handler(self.machine.train())
+        if effect := self.start_training():
+            self.finish_training(compute_result(effect))
+
+    def start_training(self) -> effects.Train | None:
+        """Run the pending training step up to its arithmetic, and return that if there is any.
+
+        Pass its result to finish_training before any other call.
+        """
+        handler, result = self.machine.train(), None
+        while True:
+            try:
+                effect = handler.send(result)
+            except StopIteration:
+                self._poll_reports()
+                return None
+            result = self.execute_effect(effect)
+            if type(effect) is effects.Train:
+                self._training = handler, effect.model_version
+                return effect
+
+    def finish_training(self, result: ClientResult | None) -> None:
+        """Continue after start_training. result is None if the step has diverged."""
+        assert self._training is not None
+        (handler, model_version), self._training = self._training, None
+        if result is not None and result.client_state:
+            save_client_state(self._store.disk, model_version, result.client_state)
+        effects.run_effects(handler, self.execute_effect, result)
+        self._poll_reports()
 
     def handle_link_failure(self, endpoint: int) -> None:
         """Report that messages to endpoint may have been lost."""
@@ -168,6 +204,9 @@ class SatelliteExecutor:
 
     def _run_handler(self, handler: effects.Effects[None]) -> None:
         effects.run_effects(handler, self.execute_effect)
+        self._poll_reports()
+
+    def _poll_reports(self) -> None:
         if self._role is not None:
             self._role.poll_reports()
 
@@ -200,7 +239,7 @@ class SatelliteExecutor:
             case effects.LoadClientState():
                 return load_client_state(store.disk, effect.model_version, store.record_damage)
             case effects.Train():
-                return self._compute_update(effect)
+                pass  # The caller of start_training computes the result.
             case effects.SaveAccount():
                 if is_saved := store.save_account(effect.account):
                     values = (getattr(effect.account, name) for name in Gauge._fields)
@@ -233,14 +272,3 @@ class SatelliteExecutor:
             execute_send(self._environment, endpoint, send, is_admitted)
         if self._has_barrier and isinstance(message, ReportMessage):
             self._environment.send_notification(TickDone(message.tag, self._satellite))
-
-    def _compute_update(self, effect: effects.Train) -> ClientResult | None:
-        disk = self._store.disk
-        client_state = load_client_state(disk, effect.model_version, self._store.record_damage)
-        try:
-            result = effect.compute_update(client_state)
-        except DivergenceError:
-            return None
-        if result.client_state:
-            save_client_state(disk, effect.model_version, result.client_state)
-        return result

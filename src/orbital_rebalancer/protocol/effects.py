@@ -27,8 +27,8 @@ from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.store import Account, TransferBuffer
-from orbital_rebalancer.records.tensor_files import NamedTensors
-from orbital_rebalancer.training.round import ClientResult
+from orbital_rebalancer.training.client_round import ClientResult
+from orbital_rebalancer.training.local_step import LocalStep
 
 
 class Effect(msgspec.Struct, frozen=True, gc=False):
@@ -39,8 +39,10 @@ _Result = TypeVar("_Result")
 Effects: TypeAlias = Generator[Effect, Any, _Result]
 
 
-def run_effects(handler: Effects[None], execute_effect: Callable[[Effect], Any]) -> None:
-    result = None
+def run_effects(
+    handler: Effects[None], execute_effect: Callable[[Effect], Any], result: Any = None
+) -> None:
+    """Run handler to its end. If it has begun, result is that of its last effect."""
     while True:
         try:
             effect = handler.send(result)
@@ -143,12 +145,13 @@ class LoadClientState(Effect, frozen=True):
 
 
 class Train(Effect, frozen=True):
-    """Run compute_update with the client state from before model_version, and store the next.
+    """Call step.compute_result(compute_update), and store the client state of the result.
 
     Result: a ClientResult, or None if training diverged.
     """
 
-    compute_update: Callable[[NamedTensors], ClientResult]
+    step: LocalStep
+    compute_update: Callable[..., ClientResult]
     model_version: int
 
 

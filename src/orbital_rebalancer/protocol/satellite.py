@@ -78,8 +78,8 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
+from orbital_rebalancer.training.client_round import ClientResult, compute_update
 from orbital_rebalancer.training.model import Model
-from orbital_rebalancer.training.round import ClientResult, compute_update
 
 SHORTFALL_DIGITS = 9
 """A smaller difference between a plan's level and the satellite's own is a rounding error."""
@@ -100,7 +100,7 @@ class SatelliteConfig:
     model: Model
     is_link_open: Callable[[Hop], bool]
     compute_update: Callable[..., ClientResult] = compute_update
-    """Any function with the results of training.round.compute_update."""
+    """Any function with the results of client_round.compute_update."""
     has_archive: bool = True
     read_stale_releases: Callable[[], dict[int, Ranges]] = dict
     """Returns, by epoch, the tiles that their owners may have lost after reporting in or before it.
@@ -223,7 +223,6 @@ class SatelliteMachine:
             yield from self._report_if_complete()
             return
         version = plan.header.model_version
-        rng = np.random.default_rng([config.seed, config.satellite, version])
         quotas = plan.parts.sample_counts[0].tolist()
         try:
             contribution = yield from train_round(
@@ -233,7 +232,7 @@ class SatelliteMachine:
                 execution.trainable,
                 config.class_offsets,
                 quotas,
-                rng,
+                (config.seed, config.satellite),
                 end_s,
                 config.compute_update,
             )

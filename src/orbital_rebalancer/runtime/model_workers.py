@@ -27,11 +27,10 @@ from orbital_rebalancer.records.tensor_files import decode_tensors, encode_tenso
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.runtime.activity import allocate_counters, set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
-from orbital_rebalancer.training.broadcast import Broadcast
+from orbital_rebalancer.training.client_round import ClientResult, SharedClient
 from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, Tensors
 from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import precompute_keys
-from orbital_rebalancer.training.round import ClientResult, decode_broadcast, train_on_broadcast
 from orbital_rebalancer.training.trainer import Trainer
 
 WORKER_BYTES_PER_PARAMETER = 48
@@ -127,7 +126,7 @@ class ModelWorkers:
         self.transitions = allocate_counters(worker_count)
         """Per worker. Odd while it serves a request."""
         self._polled_transitions = self.transitions.tolist()
-        self._decoded: tuple[Recipe, bytes, Broadcast] | None = None
+        self._client = SharedClient()
 
     def poll_activity(self) -> bool:
         """Return whether a worker has served a request at any time since the previous call."""
@@ -145,7 +144,7 @@ class ModelWorkers:
         rng: np.random.Generator,
         client_state: Tensors,
     ) -> ClientResult:
-        """Return the result of training.round.compute_update, which compute_locally wraps."""
+        """Return the result of client_round.compute_update, which compute_locally wraps."""
         rng_state = json.dumps(rng.bit_generator.state)
         request = _UpdateRequest(recipe, tiles, labels, rng_state, encode_tensors(client_state))
         if (message := self._start_request(request, broadcast.data)()) is None:
@@ -230,10 +229,10 @@ class ModelWorkers:
             return
         rng = np.random.default_rng(0)
         rng.bit_generator.state = json.loads(request.rng_state)
-        update, checksum, client_state, errors = train_on_broadcast(
+        update, checksum, client_state, errors = self._client.compute_update(
             self._trainer.model,
             request.recipe,
-            self._decode_broadcast(request.recipe, tensor),
+            np.frombuffer(tensor, np.uint8),
             request.tiles,
             request.labels,
             rng,
@@ -242,12 +241,3 @@ class ModelWorkers:
         unpacked = msgspec.structs.replace(update, packed=update.packed[:0])
         reply = _UpdateReply(unpacked, checksum, encode_tensors(client_state), errors)
         _send_message(connection, reply, update.packed.data)
-
-    def _decode_broadcast(self, recipe: Recipe, data: bytes) -> Broadcast:
-        """All satellites of a round send the same bytes, so the last result is cached."""
-        if self._decoded is None or self._decoded[:2] != (recipe, data):
-            broadcast = decode_broadcast(self._trainer.model, recipe, np.frombuffer(data, np.uint8))
-            for vector in (broadcast.parameters, *broadcast.server_vectors.values()):
-                vector.flags.writeable = False
-            self._decoded = recipe, data, broadcast
-        return self._decoded[2]

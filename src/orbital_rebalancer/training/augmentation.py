@@ -17,8 +17,12 @@ def _get_permutations(spec: TileSpec) -> IntArray:
 
 def orient_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) -> ByteArray:
     """Return each of tiles in one of its eight orientations."""
-    permutations, result = _get_permutations(spec), np.empty(tiles.shape, np.uint8)
-    choices = rng.integers(len(permutations), size=len(tiles))
+    permutations = _get_permutations(spec)
+    if len(tiles) == 1:
+        choice = int(len(permutations) * rng.random())
+        return np.asarray(tiles.take(permutations[choice], axis=1))
+    choices = (len(permutations) * rng.random(len(tiles))).astype(np.int64)
+    result = np.empty(tiles.shape, np.uint8)
     for choice in set(choices.tolist()):
         is_chosen = choices == choice
         result[is_chosen] = tiles[is_chosen].take(permutations[choice], axis=1)

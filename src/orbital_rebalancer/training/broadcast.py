@@ -35,6 +35,12 @@ class Broadcast(NamedTuple):
         return np.asarray(self.class_counts / max(self.class_counts.sum(), 1), np.float32)
 
 
+def read_class_counts(payload: ByteArray, class_count: int) -> IntArray:
+    """Return Broadcast.class_counts without decoding the rest of payload."""
+    offset = HASH_BYTES + 4 * SCALAR_COUNT
+    return np.frombuffer(payload, np.float32, class_count, offset).astype(np.int64)
+
+
 class BroadcastCodec:
     """source_hash, a header of float32 values, and then each flat vector."""
 
@@ -68,26 +74,21 @@ class BroadcastCodec:
         source_hash = np.array([broadcast.source_hash], "<u8")
         return np.concatenate([source_hash.view(np.uint8), header.view(np.uint8), *parts])
 
-    def decode_class_counts(self, payload: ByteArray) -> IntArray:
-        data = payload[HASH_BYTES + 4 * SCALAR_COUNT :][: 4 * self._class_count]
-        return data.view(np.float32).astype(np.int64)
-
     def decode(self, payload: ByteArray) -> Broadcast:
         if len(payload) != self.byte_count:
             raise ValueError(f"expected a broadcast of {self.byte_count} bytes, got {len(payload)}")
         header = payload[HASH_BYTES : self._header_bytes].view(np.float32)
-        parts = payload[self._header_bytes :].reshape(-1, self.model_codec.byte_count)
-        parameters, *vectors = np.zeros((len(parts), self._size), np.float32)
-        for part, vector in zip(parts, [parameters, *vectors], strict=True):
-            self.model_codec.decode(part, vector)
+        vectors, part_bytes = [], self.model_codec.byte_count
+        for start in range(self._header_bytes, self.byte_count, part_bytes):
+            vectors.append(np.zeros(self._size, np.float32))
+            self.model_codec.decode(payload[start : start + part_bytes], vectors[-1])
+        rate_factor, weight_unit, seed, needs_moments = header[:SCALAR_COUNT].tolist()
         return Broadcast(
-            int(payload[:HASH_BYTES].view("<u8")[0]),
-            float(header[0]),
-            bool(header[3]),
-            self.decode_class_counts(payload),
-            UpdateGrid(
-                float(header[1]), header[SCALAR_COUNT + self._class_count :], int(header[2])
-            ),
-            parameters,
-            dict(zip(self._vector_names, vectors, strict=True)),
+            int.from_bytes(payload[:HASH_BYTES].data, "little"),
+            rate_factor,
+            bool(needs_moments),
+            read_class_counts(payload, self._class_count),
+            UpdateGrid(weight_unit, header[SCALAR_COUNT + self._class_count :], int(seed)),
+            vectors[0],
+            dict(zip(self._vector_names, vectors[1:], strict=True)),
         )

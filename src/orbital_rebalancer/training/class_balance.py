@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 
 PRIOR_FLOOR = 1e-4
@@ -17,19 +17,20 @@ def compute_class_weights(recipe: Recipe, round_mix: Float32Array) -> Float32Arr
     return np.asarray(weights / (weights @ round_mix), np.float32)
 
 
-def compute_class_balance(
-    recipe: Recipe, labels: IntArray, round_mix: Float32Array
-) -> tuple[Float32Array | None, Float32Array]:
-    """Return the class weights, if any, and the logit offsets of one satellite's samples.
+def compute_logit_offsets(
+    recipe: Recipe, class_counts: IntArray, round_mix: Float32Array, weights: Float32Array | None
+) -> Float32Array:
+    """Return the logit offsets of a satellite that has class_counts samples.
 
-    The weights balance round_mix, the classes of all satellites' samples, as far as
+    The class weights balance round_mix, the classes of all satellites' samples, as far as
     max_class_weight allows. The offsets correct for the imbalance that remains, so that a class
     which misses a round is not unlearned.
     """
-    local_mix = np.bincount(labels, minlength=len(round_mix)) / len(labels)
-    weights = compute_class_weights(recipe, round_mix)
+    if weights is not None and not recipe.logit_adjustment:
+        return np.asarray(np.log(weights * round_mix + PRIOR_FLOOR), np.float32)
+    local_mix: FloatArray = class_counts / class_counts.sum()
     if weights is None:
-        return None, (recipe.logit_adjustment * np.log(local_mix + PRIOR_FLOOR)).astype(np.float32)
+        return (recipe.logit_adjustment * np.log(local_mix + PRIOR_FLOOR)).astype(np.float32)
     offsets = recipe.logit_adjustment * np.log(weights * local_mix + PRIOR_FLOOR)
     offsets += (1 - recipe.logit_adjustment) * np.log(weights * round_mix + PRIOR_FLOOR)
-    return weights, offsets.astype(np.float32)
+    return np.asarray(offsets, np.float32)

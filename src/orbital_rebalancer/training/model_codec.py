@@ -5,6 +5,7 @@ buffers are few and sensitive, so they stay float32. Frozen elements are not enc
 """
 
 from collections.abc import Iterable, Mapping
+from itertools import accumulate, pairwise
 from typing import Protocol, TypeAlias
 
 import numpy as np
@@ -84,7 +85,13 @@ class GridCodec:
         for matrix, width in self._widths.items():
             weight_count = matrix.input_count * matrix.output_count
             sizes += [matrix.output_count, count_packed_bytes(weight_count, width)]
-        self._boundaries = np.cumsum(sizes, dtype=np.int64)[:-1]
+        parts = [slice(*bounds) for bounds in pairwise(accumulate(sizes, initial=0))]
+        self._float_parts = list(zip(self.float_ranges, parts, strict=False))
+        code_parts = parts[len(self.float_ranges) :]
+        self._grid_parts = [
+            (matrix, matrix.ranges[0], width, code_parts[2 * index], code_parts[2 * index + 1])
+            for index, (matrix, width) in enumerate(self._widths.items())
+        ]
         self.byte_count = sum(sizes)
         self.value_count = sum(part.input_count * part.output_count for part in self.matrices)
 
@@ -107,12 +114,11 @@ class GridCodec:
         return np.concatenate([np.empty(0, np.uint8), *parts])
 
     def decode(self, payload: ByteArray, vector: Float32Array) -> None:
-        parts = iter(np.split(payload, self._boundaries))
-        for span in self.float_ranges:
-            vector[span] = next(parts).view(np.float32)
-        for matrix, width in self._widths.items():
-            steps, stored = STEP_SIZES[next(parts)], vector[matrix.ranges[0]]
-            levels = unpack_values(next(parts), len(stored), width)
-            np.subtract(levels, (2**width - 1) / 2, out=stored, dtype=np.float32)
+        for span, part in self._float_parts:
+            vector[span] = payload[part].view(np.float32)
+        for matrix, span, width, code_part, level_part in self._grid_parts:
+            stored = vector[span]
+            stored[:] = unpack_values(payload[level_part], len(stored), width)
+            stored -= (2**width - 1) / 2
             weights = matrix.get_weight(vector)
-            weights *= steps
+            weights *= STEP_SIZES.take(payload[code_part])

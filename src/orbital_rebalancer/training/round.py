@@ -4,8 +4,6 @@ build_broadcast -> compute_update on each satellite -> packing.add_updates -> ap
 """
 
 import math
-from dataclasses import replace
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -15,26 +13,19 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
-from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors, ensure_factors
+from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.algorithms.interface import (
-    ClientAlgorithm,
-    LocalTask,
     ServerOptimizer,
 )
-from orbital_rebalancer.training.algorithms.metering import MeteredClient
-from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_algorithm
-from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
-from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
-from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
-from orbital_rebalancer.training.global_random import fork_random_states, seed_python_and_numpy
+from orbital_rebalancer.training.broadcast import Broadcast
+from orbital_rebalancer.training.class_balance import compute_class_weights
+from orbital_rebalancer.training.client_round import ClientResult, compute_update
+from orbital_rebalancer.training.components import RoundComponents, decode_broadcast, get_components
 from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.model_codec import (
     MAX_WEIGHT,
-    MIN_GRID_BITS,
-    GridCodec,
-    ModelCodec,
     fits_range,
 )
 from orbital_rebalancer.training.packing import compute_checksum
@@ -42,49 +33,38 @@ from orbital_rebalancer.training.recovery import get_backoff, supervise_round
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
     ServerState,
-    add_prefix,
     get_published_parameters,
     get_scalar,
     select_prefix,
     select_task_state,
 )
-from orbital_rebalancer.training.server_step import BUFFER_UNIT, take_server_step
-from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
+from orbital_rebalancer.training.server_step import take_server_step
 from orbital_rebalancer.training.statistic_codec import StatisticCodec
 from orbital_rebalancer.training.tally import (
-    append_tally,
-    compute_tally,
     count_tally_values,
     split_tally,
 )
 from orbital_rebalancer.training.update_codec import (
     MAX_MAGNITUDE,
     SEED_COUNT,
-    StochasticCodec,
-    Update,
     UpdateCodec,
     UpdateGrid,
-    build_update_codec,
-    compute_peak,
-    compute_statistic_limit,
     compute_weight_unit,
 )
 from orbital_rebalancer.training.whitening import (
-    MomentEstimator,
     needs_moments,
 )
 
-MIN_NORMALIZED_SAMPLE_COUNT = 4
-"""On a satellite with fewer samples, BatchNorm uses its running statistics."""
-
-
-class ClientResult(NamedTuple):
-    update: PackedUpdate
-    checksum: int
-    client_state: Tensors
-    """For this satellite's next compute_update. It need not be durable."""
-    errors: Float32Array
-    """For each tile, 1 minus the probability that the model gave its label."""
+__all__ = [
+    "ClientResult",
+    "RoundResult",
+    "apply_update",
+    "build_broadcast",
+    "compute_update",
+    "count_exact_values",
+    "decode_broadcast",
+    "get_components",
+]
 
 
 class RoundResult(NamedTuple):
@@ -94,55 +74,6 @@ class RoundResult(NamedTuple):
     loss: float
     """The mean training loss of the round's samples."""
     is_recovery: bool
-
-
-class RoundComponents(NamedTuple):
-    client: ClientAlgorithm
-    server: ServerOptimizer
-    update_codec: UpdateCodec
-    broadcast_codec: BroadcastCodec
-    is_shaped: bool
-
-
-@lru_cache(maxsize=64)
-def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
-    algorithm = load_algorithm(recipe.algorithm)
-    with fork_random_states(b"constructor"):
-        client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
-    if recipe.algorithm not in ALGORITHMS:
-        client = MeteredClient(layout, client.recipe, client)
-    is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and any(
-        matrix.rows_per_tile for matrix in layout.matrices
-    )
-    sent_layout = replace(
-        layout, vectors=layout.vectors + (() if recipe.omits_frozen else layout.frozen)
-    )
-    model_codec: ModelCodec
-    if is_shaped:
-        client, model_codec = (
-            ensure_factors(client),
-            ShapedCodec(sent_layout, recipe.broadcast_bits),
-        )
-    else:
-        bits = recipe.broadcast_bits
-        model_codec = GridCodec(
-            sent_layout, math.ceil(bits) if bits >= MIN_GRID_BITS else UNFACTORED_BITS
-        )
-    shapes, factor_shapes = client.get_statistic_shapes(), get_factor_shapes(layout, client.recipe)
-    update_codec = build_update_codec(
-        layout,
-        shapes,
-        recipe.update_bits,
-        factor_shapes,
-        recipe.sketches_factors,
-        recipe.has_exact_overflow,
-    )
-    if recipe.scales_statistics and isinstance(update_codec, StochasticCodec):
-        update_codec = StatisticCodec(update_codec, shapes, factor_shapes)
-    broadcast_codec = BroadcastCodec(
-        model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names
-    )
-    return RoundComponents(client, server, update_codec, broadcast_codec, is_shaped)
 
 
 def build_broadcast(
@@ -191,122 +122,6 @@ def _get_server_vectors(server: ServerOptimizer, state: ServerState) -> Tensors:
             )
         vectors[name] = np.asarray(vector, np.float32)
     return vectors
-
-
-def read_class_counts(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> IntArray:
-    """Return the round's planned samples of each class, without decoding the model."""
-    return get_components(layout, recipe).broadcast_codec.decode_class_counts(broadcast)
-
-
-def decode_broadcast(model: Model, recipe: Recipe, broadcast: ByteArray) -> Broadcast:
-    """Return the broadcast with its frozen weights, also if recipe.omits_frozen."""
-    received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
-    if recipe.omits_frozen:
-        for segment, values in zip(model.layout.frozen, model.frozen_weights, strict=True):
-            segment.write(received.parameters, values)
-    return received
-
-
-def compute_update(
-    model: Model,
-    recipe: Recipe,
-    broadcast: ByteArray,
-    tiles: ByteArray,
-    labels: IntArray,
-    rng: np.random.Generator,
-    client_state: Tensors | None = None,
-) -> ClientResult:
-    """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
-    received = decode_broadcast(model, recipe, broadcast)
-    result = train_on_broadcast(model, recipe, received, tiles, labels, rng, client_state)
-    model.release_buffers()
-    return result
-
-
-def train_on_broadcast(
-    model: Model,
-    recipe: Recipe,
-    received: Broadcast,
-    tiles: ByteArray,
-    labels: IntArray,
-    rng: np.random.Generator,
-    client_state: Tensors | None = None,
-) -> ClientResult:
-    """compute_update for a process that serves many satellites, and decodes once for all."""
-    layout = model.layout
-    components = get_components(layout, recipe)
-    class_weights, logit_offsets = compute_class_balance(recipe, labels, received.class_mix)
-    estimator = MomentEstimator(layout, recipe, rng)
-    if recipe.shifts:
-        tiles = shift_randomly(model.spec, tiles, rng)
-    task = LocalTask(
-        model=model,
-        start_parameters=received.parameters,
-        server_vectors=received.server_vectors,
-        state=select_prefix(client_state or {}, recipe.algorithm),
-        learning_rate=recipe.learning_rate * received.rate_factor,
-        tiles=orient_randomly(model.spec, tiles, rng) if recipe.augments else tiles,
-        labels=labels,
-        order=rng.permutation(len(labels)),
-        logit_offsets=logit_offsets,
-        class_weights=class_weights,
-        observe=estimator.observe if received.needs_moments and len(estimator.moments) else None,
-    )
-    freezes_statistics = recipe.freezes_statistics or len(labels) < MIN_NORMALIZED_SAMPLE_COUNT
-    model.start_training(rng, components.client.get_batch_size(len(labels)), freezes_statistics)
-    model.parameters[:] = received.parameters
-    if recipe.algorithm not in ALGORITHMS:
-        seed_python_and_numpy(repr(rng.bit_generator.state).encode())
-    with np.errstate(all="ignore"):
-        try:
-            change = components.client.train(task)
-        except np.linalg.LinAlgError:  # a damped factor is singular only if it has overflowed
-            if recipe.algorithm not in ALGORITHMS:
-                raise
-            change = np.full(layout.size, np.nan, np.float32)
-        for buffer in layout.buffers:
-            difference = buffer.read(model.parameters) - buffer.read(received.parameters)
-            buffer.write(change, (difference / BUFFER_UNIT).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
-    update = Update(change, task.statistics, task.loss_sum / len(labels))
-    magnitude = compute_peak(change)
-    is_finite = all(np.isfinite(value).all() for value in task.statistics.values())
-    if is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE:
-        failure = _describe_large_statistic(recipe, task.statistics, received.class_counts)
-        if failure and recipe.algorithm not in ALGORITHMS:
-            raise InputError(
-                f"training.algorithm = {recipe.algorithm!r}: {failure}. Scale it down."
-            )
-    else:
-        failure = (
-            f"the loss is {update.loss}, and a parameter changed by {magnitude} (the limit is "
-            f"{MAX_MAGNITUDE})"
-        )
-    if failure:
-        if not recipe.has_recovery:
-            raise DivergenceError(
-                f"local training diverged: {failure}; lower training.learning_rate or "
-                "training.gradient_clip"
-            )
-        statistics = {name: np.zeros_like(value) for name, value in task.statistics.items()}
-        update, task.state = Update(np.zeros_like(change), statistics, MAX_MAGNITUDE), {}
-    packed = components.update_codec.encode(update, len(labels), received.grid, rng)
-    if recipe.has_tally:
-        tally = compute_tally(labels, class_weights, logit_offsets)
-        packed = append_tally(packed, tally._replace(input_moments=estimator.moments))
-    client_state = add_prefix(task.state, recipe.algorithm)
-    return ClientResult(packed, compute_checksum(packed), client_state, np.fmin(task.errors, 1))
-
-
-def _describe_large_statistic(recipe: Recipe, statistics: Tensors, class_counts: IntArray) -> str:
-    """Name a statistic that the update cannot hold, or return an empty string."""
-    limit = compute_statistic_limit(recipe.update_bits, int(class_counts.sum()))
-    for name, value in statistics.items() if math.isfinite(limit) else ():
-        if (peak := float(np.abs(value).max(initial=0))) > limit:
-            return (
-                f"the statistic {name!r} reaches {peak:g}, but update_bits = {recipe.update_bits} "
-                f"holds at most {limit:g} in this round"
-            )
-    return ""
 
 
 def count_exact_values(layout: ParameterLayout, recipe: Recipe) -> int:

@@ -1,5 +1,8 @@
 """Short integer summaries that stay meaningful when the satellites' summaries are added."""
 
+import math
+from collections.abc import Sequence
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray
@@ -36,14 +39,16 @@ def _draw_hashes(value_count: int, bucket_count: int, seed: int) -> tuple[IntArr
     return np.arange(value_count) % bucket_count, signs
 
 
-def encode_peaks(peaks: FloatArray) -> IntArray:
+def encode_peaks(peaks: Sequence[float]) -> list[int]:
     """Return each (peak / MIN_PEAK) ** PEAK_NORM_ORDER, rounded up, in PEAK_WORD_COUNT words."""
-    octaves = np.log2(peaks.clip(MIN_PEAK, MAX_PEAK) / MIN_PEAK)
-    indices = np.minimum(octaves // OCTAVES_PER_WORD, PEAK_WORD_COUNT - 1).astype(np.int64)
-    powers = np.exp2(PEAK_NORM_ORDER * (octaves - OCTAVES_PER_WORD * indices))
-    words = np.zeros((len(peaks), PEAK_WORD_COUNT), np.int64)
-    words[np.arange(len(peaks)), indices] = np.ceil(powers) * (peaks > 0)
-    return words.ravel()
+    words = [0] * (PEAK_WORD_COUNT * len(peaks))
+    for offset, peak in zip(range(0, len(words), PEAK_WORD_COUNT), peaks, strict=True):
+        if peak > 0:
+            octave = math.log2(min(max(peak, MIN_PEAK), MAX_PEAK) / MIN_PEAK)
+            index = min(int(octave // OCTAVES_PER_WORD), PEAK_WORD_COUNT - 1)
+            power = 2.0 ** (PEAK_NORM_ORDER * (octave - OCTAVES_PER_WORD * index))
+            words[offset + index] = math.ceil(power)
+    return words
 
 
 def decode_peaks(words: IntArray) -> Float32Array:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.model import TensorShapes
+from orbital_rebalancer.training.packing import IntegerUpdate
 from orbital_rebalancer.training.update_codec import StochasticCodec, Update, UpdateGrid
 
 MAX_OVERFLOW_NOISE = 0.05
@@ -40,15 +41,15 @@ class StatisticCodec:
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
-    ) -> PackedUpdate:
+    ) -> IntegerUpdate:
         exponents = self._compute_exponents(grid.ranges)
         statistics = dict(update.statistics)
         for name, exponent in zip(self._names, exponents, strict=True):
             values = np.ldexp(np.asarray(statistics[name], np.float64), -exponent)
             statistics[name] = values.clip(-(2.0**MAX_EXPONENT), 2.0**MAX_EXPONENT).astype("f4")
         grid = grid._replace(ranges=(grid.ranges / self._list_units(exponents)).astype(np.float32))
-        packed = self._inner.encode(update._replace(statistics=statistics), sample_count, grid, rng)
-        return replace(packed, exact=np.concatenate([packed.exact, exponents]))
+        result = self._inner.encode(update._replace(statistics=statistics), sample_count, grid, rng)
+        return result._replace(exact=np.concatenate([result.exact, exponents]))
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
         total, exponents = self._split_exponents(total)

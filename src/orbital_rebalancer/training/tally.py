@@ -32,20 +32,15 @@ def count_tally_values(layout: ParameterLayout, recipe: Recipe) -> int:
     return count_moment_values(layout, recipe) + layout.class_count + 1 if recipe.has_tally else 0
 
 
-def compute_tally(
-    labels: IntArray, class_weights: Float32Array | None, logit_offsets: Float32Array
-) -> Tally:
-    class_counts = np.bincount(labels, minlength=len(logit_offsets))
+def encode_tally(
+    class_counts: IntArray, class_weights: Float32Array | None, logit_offsets: Float32Array
+) -> IntArray:
+    """Return the values that follow the input moments in the exact part of an update."""
     offsets = logit_offsets.astype(np.float64)
     losses = np.logaddexp.reduce(offsets) - offsets
     if class_weights is not None:
         losses *= class_weights
-    return Tally(class_counts, float(losses @ class_counts))
-
-
-def append_tally(update: PackedUpdate, tally: Tally) -> PackedUpdate:
-    values = np.append(tally.class_counts, round(tally.prior_loss_sum * LOSS_SCALE))
-    return replace(update, exact=np.concatenate([update.exact, tally.input_moments, values]))
+    return np.array([*class_counts.tolist(), round(float(losses.dot(class_counts)) * LOSS_SCALE)])
 
 
 def split_tally(

@@ -7,11 +7,10 @@ distribution of a real run's. It reads only the training and validation splits.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
@@ -21,15 +20,12 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.client_round import SharedClient
+from orbital_rebalancer.training.local_step import LocalStep
 from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Tensors
 from orbital_rebalancer.training.packing import add_updates
-from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 from orbital_rebalancer.training.reuse import adapt_to_reuse
-from orbital_rebalancer.training.round import (
-    apply_update,
-    build_broadcast,
-    compute_update,
-)
+from orbital_rebalancer.training.round import apply_update, build_broadcast
 from orbital_rebalancer.training.sampler import compute_sample_counts
 from orbital_rebalancer.training.server_state import initialize_state
 from orbital_rebalancer.training.trainer import Trainer
@@ -89,6 +85,7 @@ class Trial:
         self._limit_call = partial(limit_call, timeout_s=call_timeout_s)
         self._scenario, self._validation = scenario, dataset.validation
         self._pool, self._trainer = pool, trainer
+        self._client = SharedClient()
         self._client_states: dict[int, Tensors] = {}
         self.state = initialize_state(trainer.initialize(scenario.seed))
         self.round_count = 0
@@ -106,36 +103,37 @@ class Trial:
             recipe, scenario.training, sample_counts, held_counts, self.round_count
         )
         broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
-        first_ids = held_counts.cumsum(axis=0) - held_counts
-        first_ids += CLASS_ID_COUNT * np.arange(held_counts.shape[1])
         class_offsets = [CLASS_ID_COUNT * index for index in range(held_counts.shape[1] + 1)]
-        replay_round = ReplayRound(recipe.replay_share, class_offsets, sample_counts.sum(axis=0))
+        stop_ids = held_counts.cumsum(axis=0) + class_offsets[:-1]
+        bounds = np.stack([stop_ids - held_counts, stop_ids], axis=-1)
         updates: list[PackedUpdate] = []
         for satellite in np.flatnonzero(sample_counts.any(axis=1)).tolist():
-            held = _HeldTiles(first_ids[satellite], held_counts[satellite])
-            client_state = self._client_states.get(satellite, {})
-            tile_ids = held.draw_windows(sample_counts[satellite], rng)
-            table = ReplayTable.from_state(client_state)
-            if recipe.replay_share:
-                is_held = held.contains_tiles(table.tile_ids)
-                tile_ids = table.substitute_tiles(tile_ids, is_held, replay_round, rng)
-            labels, indices = np.divmod(tile_ids, CLASS_ID_COUNT)
-            tiles = self._pool[labels, indices % self._pool.shape[1]]
+            step = LocalStep(
+                model,
+                recipe,
+                broadcast,
+                class_offsets,
+                (scenario.seed, satellite, self.round_count),
+                sample_counts[satellite].tolist(),
+                self._client_states.get(satellite, {}),
+            )
+            held = [(first, stop) for first, stop in bounds[satellite].tolist() if first < stop]
+            step.draw_tiles(held)
+            indices = step.tile_ids % CLASS_ID_COUNT % self._pool.shape[1]
+            step.tiles = self._pool[step.labels, indices]
             with self._limit_call(f"local training with {recipe.algorithm!r} in the pilot"):
-                update, _, client_state, errors = compute_update(
-                    model, recipe, broadcast, tiles, labels, rng, client_state
-                )
-            if recipe.replay_share:
-                client_state |= table.add_round(tile_ids, errors).to_state()
-            self._client_states[satellite] = client_state
-            updates.append(update)
+                result = step.compute_result(self._client.compute_update)
+            self._client_states[satellite] = result.client_state
+            updates.append(result.update)
             if len(updates) == MAX_PENDING_UPDATES:
                 updates = [add_updates(updates)]
         with self._limit_call(f"the server's step of {recipe.algorithm!r} in the pilot"):
-            result = apply_update(model.layout, self.state, recipe, add_updates(updates))
-        self.state = result.state
+            outcome = apply_update(model.layout, self.state, recipe, add_updates(updates))
+        self.state = outcome.state
         self.round_count += 1
-        return TrialRound(result.parameters, result.loss, result.is_recovery, self._evaluate_model)
+        return TrialRound(
+            outcome.parameters, outcome.loss, outcome.is_recovery, self._evaluate_model
+        )
 
     def _evaluate_model(self, parameters: Float32Array) -> FloatArray:
         tiles, labels, logits = self._validation.tiles, self._validation.labels, []
@@ -147,21 +145,3 @@ class Trial:
                 chunk = tiles[start : start + EVALUATION_CHUNK_SIZE]
                 logits.append(self._trainer.model.compute_logits(chunk).copy())
         return self._trainer.compute_recalls(np.concatenate(logits).argmax(axis=1), labels)
-
-
-class _HeldTiles(NamedTuple):
-    """A satellite's consecutive tile ids of each class."""
-
-    first_ids: IntArray
-    counts: IntArray
-
-    def draw_windows(self, sample_counts: IntArray, rng: np.random.Generator) -> IntArray:
-        """Return the ids of a random cyclic window of each class."""
-        labels = np.repeat(np.arange(len(self.counts)), sample_counts)
-        offsets = rng.integers(np.maximum(self.counts, 1))[labels] + np.arange(len(labels))
-        return np.asarray(self.first_ids[labels] + offsets % self.counts[labels])
-
-    def contains_tiles(self, tile_ids: IntArray) -> BoolArray:
-        labels = tile_ids // CLASS_ID_COUNT
-        offsets = tile_ids - self.first_ids[labels]
-        return np.asarray((offsets >= 0) & (offsets < self.counts[labels]))

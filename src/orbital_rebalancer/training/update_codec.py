@@ -4,11 +4,12 @@ journal/update-quantization.md compares the options.
 """
 
 import math
+import operator
 from collections.abc import Collection
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray
 from orbital_rebalancer.records.recipe import EXACT_BITS
@@ -17,12 +18,11 @@ from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Tensors, TensorShapes, count_parameters, split_tensors
 from orbital_rebalancer.training.packing import (
     CHUNK_LENGTH,
-    UnsignedArray,
+    IntegerUpdate,
     compute_sum_width,
-    get_unsigned_type,
-    pack_values,
     unpack_values,
 )
+from orbital_rebalancer.training.rounding import TensorRounder
 from orbital_rebalancer.training.sketches import (
     ELEMENTS_PER_BUCKET,
     MAX_BUCKET_VALUE,
@@ -85,7 +85,7 @@ class UpdateCodec(Protocol):
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
-    ) -> PackedUpdate:
+    ) -> IntegerUpdate:
         """Encode a finite update. All of a round's satellites share grid."""
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
@@ -119,7 +119,7 @@ class FixedPointCodec:
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
-    ) -> PackedUpdate:
+    ) -> IntegerUpdate:
         statistics = [update.statistics[name].ravel() for name in self._statistic_shapes]
         changes = [update.change[span] for span in self._spans]
         tail = [1 / FIXED_POINT_SCALE, update.loss]
@@ -129,7 +129,7 @@ class FixedPointCodec:
         values *= FIXED_POINT_SCALE  # exact, since the scale is a power of two
         exact = np.rint(values, out=values).astype(np.int64)
         exact *= sample_count
-        return PackedUpdate(1, exact, 0, 0, np.empty(0, np.uint8))
+        return IntegerUpdate(exact, np.empty(0, np.uint8), 0)
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
         sample_count = int(total.exact[-2])
@@ -185,7 +185,11 @@ class StochasticCodec:
         )
         self._is_scaled = self._is_factor & (not sketches_factors)
         self._max_level = 2 ** (bits - 1) - 1
-        self._float_type: Any = np.float32 if bits <= 16 else np.float64
+        self._scaled_indices: list[int] = np.flatnonzero(self._is_scaled).tolist()
+        spans = [[(0, span) for span in part.ranges] for part in layout.trainable]
+        for source, size in enumerate(sizes[len(spans) :].tolist(), 1):
+            spans.append([(source, slice(0, size))])
+        self._rounder = TensorRounder(spans, bits)
         bucket_counts = np.where(self._is_scaled, 0, -(-sizes // ELEMENTS_PER_BUCKET))
         if has_exact_overflow:
             is_exact = ~self._is_factor & (sizes <= MAX_EXACT_OVERFLOW_SIZE)
@@ -193,41 +197,53 @@ class StochasticCodec:
             bucket_counts = np.where(is_exact, sizes, bucket_counts)
         buffer_size = sum(part.size for part in layout.buffers)
         counts = [2, 1, 2 * len(sizes), buffer_size, PEAK_WORD_COUNT * len(sizes), *bucket_counts]
-        self._exact_boundaries = np.cumsum(counts)[:-1]
+        self._bucket_counts: list[int] = bucket_counts.tolist()
+        self._exact_boundaries: list[int] = np.cumsum(counts)[:-1].tolist()
         self.exact_count = int(sum(counts))
-        self.value_count = 8 * math.ceil(self._offsets[-1] / 8)  # every plane is whole bytes
+        self.value_count = self._rounder.value_count
         factor_range = INITIAL_FACTOR_RANGE if sketches_factors else 0
         self.initial_ranges = np.where(self._is_factor, factor_range, 1).astype(np.float32)
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
-    ) -> PackedUpdate:
-        weight = sample_count / grid.weight_unit
+    ) -> IntegerUpdate:
+        weight, max_level = sample_count / grid.weight_unit, self._max_level
+        sources = [
+            update.change,
+            *[update.statistics[key].ravel() for key in self._statistic_shapes],
+        ]
+        magnitudes = self._rounder.compute_peaks(sources)
+        peaks = [weight * magnitude for magnitude in magnitudes]
+        limits = [max(limit, MIN_PEAK) for limit in grid.ranges.tolist()]
+        extents = limits.copy()
+        for index in self._scaled_indices:
+            limits[index], extents[index] = max(limits[index], peaks[index]), peaks[index]
+        scales = [weight * max_level / limit for limit in limits]
+        values = self._rounder.round_tensors(sources, scales, magnitudes, rng)
+
         exact = np.zeros(self.exact_count, np.int64)
-        scalars, seed, scales, buffers, peak_words, *sketches = self._split_exact(exact)
-        tensors = self._list_segments(update)
-        peaks = weight * np.array([max(map(compute_peak, parts)) for parts in tensors])
-        limits = np.maximum(grid.ranges, np.maximum(peaks * self._is_scaled, MIN_PEAK))
-        values = np.zeros(self.value_count, get_unsigned_type(self._bits))
-        for index, segments in enumerate(tensors):
-            scale, offset = weight * self._max_level / limits[index], self._offsets[index]
-            if peaks[index] > limits[index]:
-                levels = np.concatenate(segments, dtype=np.float64) * scale
-                segments, scale = [levels.clip(-self._max_level, self._max_level)], 1.0
-                bucket_count, overflow = len(sketches[index]), levels - segments[0]
-                sketches[index][:] = encode_sketch(overflow, bucket_count, grid.seed, rng)
-            for segment in segments:
-                self._round_segment(segment, scale, rng, values[offset : offset + len(segment)])
-                offset += len(segment)
-        scalars[:] = _to_fixed_point([weight, weight * min(update.loss, MAX_MAGNITUDE)])
-        seed[:] = grid.seed
-        magnitudes = np.where(self._is_scaled, peaks, limits)
-        scales[:] = _to_fixed_point([np.minimum(magnitudes, MAX_PEAK), magnitudes / limits]).ravel()
-        if len(buffers):
+        header = [
+            round(SCALAR_SCALE * weight),
+            round(SCALAR_SCALE * weight * min(update.loss, MAX_MAGNITUDE)),
+            grid.seed,
+            *[round(SCALAR_SCALE * min(extent, MAX_PEAK)) for extent in extents],
+            *[round(SCALAR_SCALE * share) for share in map(operator.truediv, extents, limits)],
+        ]
+        exact[: len(header)] = header
+        buffer_start, peak_start, *sketch_starts = self._exact_boundaries[2:]
+        if self._layout.buffers:
             changes = np.concatenate([part.read(update.change) for part in self._layout.buffers])
-            buffers[:] = _to_fixed_point(weight * changes.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
-        peak_words[:] = encode_peaks(peaks)
-        return PackedUpdate(1, exact, len(values), self._bits, pack_values(values, self._bits))
+            changes = changes.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float64)
+            exact[buffer_start:peak_start] = np.rint(SCALAR_SCALE * weight * changes)
+        exact[peak_start : sketch_starts[0]] = encode_peaks(peaks)
+        for index, start in enumerate(sketch_starts):
+            if peaks[index] > limits[index]:
+                levels = np.concatenate(self._list_segments(update)[index], dtype=np.float64)
+                levels *= scales[index]
+                levels -= levels.clip(-max_level, max_level)
+                sketch = encode_sketch(levels, self._bucket_counts[index], grid.seed, rng)
+                exact[start : start + len(sketch)] = sketch
+        return IntegerUpdate(exact, values, self._bits)
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
         (weight, loss), seed, scales, buffers, peak_words, *sketches = self._split_exact(
@@ -287,21 +303,6 @@ class StochasticCodec:
         tensors = [[update.change[span] for span in part.ranges] for part in self._layout.trainable]
         return tensors + [[update.statistics[name].ravel()] for name in self._statistic_shapes]
 
-    def _round_segment(
-        self, segment: NDArray[Any], scale: float, rng: np.random.Generator, output: UnsignedArray
-    ) -> None:
-        """Each chunk uses a random rotation of one noise vector, which is faster than drawing."""
-        noise = rng.random(min(len(segment), CHUNK_LENGTH), self._float_type)
-        for start in range(0, len(segment), CHUNK_LENGTH):
-            if start:
-                noise = np.roll(noise, rng.integers(CHUNK_LENGTH))
-            levels = segment[start : start + CHUNK_LENGTH] * self._float_type(scale)
-            levels += noise[: len(levels)]
-            np.floor(levels, out=levels)
-            levels += self._max_level
-            # Floating-point rounding can carry the largest magnitude to the next level.
-            output[start : start + CHUNK_LENGTH] = levels.clip(0, 2 * self._max_level, out=levels)
-
 
 def compute_statistic_limit(bits: int, planned_sample_count: int) -> float:
     """Return the largest magnitude of a statistic whose sum over a round cannot overflow."""
@@ -315,11 +316,7 @@ def compute_peak(values: NDArray[Any]) -> float:
     if len(values) > 2 * CHUNK_LENGTH:
         chunks = np.array_split(values, len(values) // CHUNK_LENGTH)
         values = np.array([compute_peak(chunk) for chunk in chunks])
-    return max(float(values.max()), -float(values.min()))
-
-
-def _to_fixed_point(values: ArrayLike) -> IntArray:
-    return np.rint(np.asarray(values, np.float64) * SCALAR_SCALE).astype(np.int64)
+    return max(float(values[values.argmax()]), -float(values[values.argmin()]))  # faster than max
 
 
 def compute_weight_unit(sample_counts: IntArray, class_weights: Float32Array | None) -> float:

@@ -2,8 +2,6 @@
 
 import math
 
-import numpy as np
-
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
 
@@ -15,17 +13,17 @@ class OneGradient(ClientAlgorithm):
     """Returns the negative mean gradient. batch_size only bounds the tiles of one pass."""
 
     def train(self, task: LocalTask) -> Float32Array:
-        batches = task.iterate_batches(self.get_batch_size(len(task.labels)))
-        terms = (
-            self.compute_gradient(task, batch) * np.float32(-len(batch) / len(task.labels))
-            for batch in batches
-        )
-        change = next(terms)
-        for term in terms:
-            change += term
+        sample_count = len(task.labels)
+        batches = task.iterate_batches(self.get_batch_size(sample_count))
+        batch = next(batches)
+        change = self.compute_gradient(task, batch) * (-len(batch) / sample_count)
+        for batch in batches:
+            change += self.compute_gradient(task, batch) * (-len(batch) / sample_count)
         return change
 
     def get_batch_size(self, sample_count: int) -> int:
+        if sample_count == 1:
+            return 1
         size = sample_count / math.ceil(sample_count / self.recipe.batch_size)
         return min(BATCH_MULTIPLE * math.ceil(size / BATCH_MULTIPLE), self.recipe.batch_size)
 

@@ -5,6 +5,7 @@ Forward passes are charged, and a second gradient from one tile in a round is re
 
 from collections import Counter, defaultdict
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Any, cast
@@ -138,7 +139,8 @@ class MeteredClient(ClientAlgorithm):
     def train(self, task: LocalTask) -> Float32Array:
         model, meter = task.model, MeteredModel(task.model, task.tiles, self.recipe.algorithm)
         sample_count, task.model = len(task.labels), cast(Model, meter)
-        # A model worker decodes one broadcast for all of its satellites.
+        # Satellites that train in one process share these arrays.
+        task.logit_offsets, task.class_weights = deepcopy((task.logit_offsets, task.class_weights))
         task.start_parameters = task.start_parameters.copy()
         task.server_vectors = _copy_tensors(task.server_vectors)
         change = self.inner.train(task)

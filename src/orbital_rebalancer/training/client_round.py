@@ -1,0 +1,210 @@
+"""A satellite's side of a round: from the broadcast and its tiles to its encoded update."""
+
+import math
+from typing import NamedTuple, cast
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.errors import DivergenceError, InputError
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.algorithms.interface import LocalTask
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
+from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
+from orbital_rebalancer.training.components import decode_broadcast, get_components
+from orbital_rebalancer.training.global_random import seed_python_and_numpy
+from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.packing import IntegerUpdate
+from orbital_rebalancer.training.server_state import add_prefix, select_prefix
+from orbital_rebalancer.training.server_step import BUFFER_UNIT
+from orbital_rebalancer.training.tally import encode_tally
+from orbital_rebalancer.training.update_codec import (
+    MAX_MAGNITUDE,
+    Update,
+    compute_peak,
+    compute_statistic_limit,
+)
+from orbital_rebalancer.training.whitening import MomentEstimator, count_moment_values
+
+MIN_NORMALIZED_SAMPLE_COUNT = 4
+"""On a satellite with fewer samples, BatchNorm uses its running statistics."""
+
+
+class ClientResult(NamedTuple):
+    update: PackedUpdate
+    checksum: int
+    client_state: Tensors
+    """For this satellite's next compute_update. It need not be durable."""
+    errors: Float32Array
+    """For each tile, 1 minus the probability that the model gave its label."""
+
+
+class ClientRound:
+    """A decoded broadcast, and all that follows from it alike on every satellite."""
+
+    def __init__(self, model: Model, recipe: Recipe, broadcast: ByteArray) -> None:
+        self._model, self._recipe = model, recipe
+        self._components = get_components(model.layout, recipe)
+        self._received = decode_broadcast(model, recipe, broadcast)
+        self._class_mix = self._received.class_mix
+        self._class_weights = compute_class_weights(recipe, self._class_mix)
+        self._is_built_in = recipe.algorithm in ALGORITHMS
+        self._no_moments = np.zeros(count_moment_values(model.layout, recipe), np.int64)
+        self._balances: dict[bytes, tuple[Float32Array, IntArray]] = {}
+        """The logit offsets and the encoded tally, by the bytes of a satellite's class counts."""
+
+    def compute_update(
+        self, tiles: ByteArray, labels: IntArray, rng: np.random.Generator, client_state: Tensors
+    ) -> ClientResult:
+        """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
+        model, recipe, received = self._model, self._recipe, self._received
+        logit_offsets, tally = self._get_balance(labels)
+        moments, observe = self._no_moments, None
+        if received.needs_moments and len(moments):
+            estimator = MomentEstimator(model.layout, recipe, rng)
+            moments, observe = estimator.moments, estimator.observe
+        if recipe.shifts:
+            tiles = shift_randomly(model.spec, tiles, rng)
+        state = select_prefix(client_state, recipe.algorithm)
+        task = LocalTask(
+            model=model,
+            start_parameters=received.parameters,
+            server_vectors=received.server_vectors,
+            state={name: value.copy() for name, value in state.items()},
+            learning_rate=recipe.learning_rate * received.rate_factor,
+            tiles=orient_randomly(model.spec, tiles, rng) if recipe.augments else tiles,
+            labels=labels,
+            order=rng.permutation(len(labels)) if len(labels) > 1 else np.zeros(1, np.int64),
+            logit_offsets=logit_offsets,
+            class_weights=self._class_weights,
+            observe=observe,
+        )
+        update = self._train_model(task, rng)
+        if failure := self._describe_failure(update):
+            if not recipe.has_recovery:
+                raise DivergenceError(
+                    f"local training diverged: {failure}; lower training.learning_rate or "
+                    "training.gradient_clip"
+                )
+            statistics = {name: np.zeros_like(value) for name, value in update.statistics.items()}
+            update, task.state = Update(np.zeros_like(update.change), statistics, MAX_MAGNITUDE), {}
+        integers = self._components.update_codec.encode(update, len(labels), received.grid, rng)
+        if recipe.has_tally:
+            exact = np.concatenate([integers.exact, moments, tally])
+            integers = IntegerUpdate(exact, integers.values, integers.value_bits)
+        return ClientResult(
+            integers.pack_values(),
+            integers.compute_checksum(),
+            add_prefix(task.state, recipe.algorithm),
+            np.fmin(task.errors, 1),
+        )
+
+    def _get_balance(self, labels: IntArray) -> tuple[Float32Array, IntArray]:
+        counts = np.bincount(labels, minlength=len(self._class_mix))
+        if (key := counts.tobytes()) not in self._balances:
+            weights = self._class_weights
+            offsets = compute_logit_offsets(self._recipe, counts, self._class_mix, weights)
+            self._balances[key] = offsets, encode_tally(counts, weights, offsets)
+        return self._balances[key]
+
+    def _train_model(self, task: LocalTask, rng: np.random.Generator) -> Update:
+        model, client, sample_count = self._model, self._components.client, len(task.labels)
+        start_parameters = self._received.parameters
+        is_frozen = self._recipe.freezes_statistics or sample_count < MIN_NORMALIZED_SAMPLE_COUNT
+        model.start_training(rng, client.get_batch_size(sample_count), is_frozen)
+        model.parameters[:] = start_parameters
+        if not self._is_built_in:
+            seed_python_and_numpy(repr(rng.bit_generator.state).encode())
+        with np.errstate(all="ignore"):
+            try:
+                change = client.train(task)
+            except np.linalg.LinAlgError:  # a damped factor is singular only if it has overflowed
+                if not self._is_built_in:
+                    raise
+                change = np.full(model.layout.size, np.nan, np.float32)
+            for buffer in model.layout.buffers:
+                difference = buffer.read(model.parameters) - buffer.read(start_parameters)
+                buffer.write(change, (difference / BUFFER_UNIT).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
+        return Update(change, task.statistics, task.loss_sum / sample_count)
+
+    def _describe_failure(self, update: Update) -> str:
+        """Return why update cannot be encoded, or an empty string."""
+        magnitude, statistics = compute_peak(update.change), update.statistics
+        is_finite = not statistics or all(np.isfinite(value).all() for value in statistics.values())
+        if not (is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE):
+            return (
+                f"the loss is {update.loss}, and a parameter changed by {magnitude} (the limit is "
+                f"{MAX_MAGNITUDE})"
+            )
+        failure = self._describe_large_statistic(statistics) if statistics else ""
+        if failure and not self._is_built_in:
+            raise InputError(
+                f"training.algorithm = {self._recipe.algorithm!r}: {failure}. Scale it down."
+            )
+        return failure
+
+    def _describe_large_statistic(self, statistics: Tensors) -> str:
+        """Name a statistic that the update cannot hold, or return an empty string."""
+        bits = self._recipe.update_bits
+        limit = compute_statistic_limit(bits, int(self._received.class_counts.sum()))
+        for name, value in statistics.items() if math.isfinite(limit) else ():
+            if (peak := float(np.abs(value).max(initial=0))) > limit:
+                return (
+                    f"the statistic {name!r} reaches {peak:g}, but update_bits = {bits} "
+                    f"holds at most {limit:g} in this round"
+                )
+        return ""
+
+
+def compute_update(
+    model: Model,
+    recipe: Recipe,
+    broadcast: ByteArray,
+    tiles: ByteArray,
+    labels: IntArray,
+    rng: np.random.Generator,
+    client_state: Tensors | None = None,
+) -> ClientResult:
+    """Decode broadcast, call ClientRound.compute_update, and free the model's buffers."""
+    client_round = ClientRound(model, recipe, broadcast)
+    result = client_round.compute_update(tiles, labels, rng, client_state or {})
+    model.release_buffers()
+    return result
+
+
+def _get_bytes(array: ByteArray) -> bytes:
+    """Return the content of array, without a copy if it is a view of a whole bytes object."""
+    is_view = isinstance(base := array.base, bytes) and len(base) == len(array)
+    return cast(bytes, base) if is_view else array.tobytes()
+
+
+class SharedClient:
+    """For a process that trains for many satellites. It decodes equal broadcasts only once."""
+
+    def __init__(self) -> None:
+        self._key: tuple[Model, Recipe, bytes] | None = None
+        self._round: ClientRound | None = None
+
+    def get_round(self, model: Model, recipe: Recipe, broadcast: ByteArray) -> ClientRound:
+        key = model, recipe, _get_bytes(broadcast)
+        if self._round is None or key != self._key:
+            self._round = None  # frees the last model before the next one is decoded
+            self._round = ClientRound(model, recipe, np.frombuffer(key[2], np.uint8))
+            self._key = key
+        return self._round
+
+    def compute_update(
+        self,
+        model: Model,
+        recipe: Recipe,
+        broadcast: ByteArray,
+        tiles: ByteArray,
+        labels: IntArray,
+        rng: np.random.Generator,
+        client_state: Tensors | None = None,
+    ) -> ClientResult:
+        """Return the result of the function compute_update, and keep the model's buffers."""
+        client_round = self.get_round(model, recipe, broadcast)
+        return client_round.compute_update(tiles, labels, rng, client_state or {})
