@@ -156,3 +156,20 @@ def test_added_idle_load_gives_the_floors_of_a_new_model(model, load_w, step):
     expected_wh = replace(model, idle_w=model.idle_w + loads_w).get_floors(time_s)
     model.get_floors(time_s)
     assert model.add_idle_load(loads_w).get_floors(time_s) == pytest.approx(expected_wh, abs=1e-9)
+
+
+times_s = st.floats(0, 1.2 * STEP_COUNT * STEP_S) | steps.map(lambda step: step * STEP_S)
+intervals_s = st.tuples(times_s, times_s).map(sorted)
+load_lists = st.lists(st.builds(lambda times, power_w: (*times, power_w), intervals_s, powers))
+
+
+@settings(max_examples=300, deadline=None)
+@given(draw_models(), st.floats(0, 200), intervals_s, load_lists, load_lists)
+def test_scalar_battery_equals_the_arrays_bit_for_bit(model, level_wh, interval_s, loads, prepaid):
+    model = model.select(0)
+    tables = (np.array([(0, *load) for load in rows], LOAD) for rows in (loads, prepaid))
+    expected = model.debit_loads(np.array([level_wh]), *interval_s, *tables)
+    assert model.battery.debit_loads(level_wh, *interval_s, loads, prepaid) == (
+        expected.end_levels_wh.item(),
+        expected.margins_wh.item(),
+    )

@@ -8,14 +8,14 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.segments import accumulate_maximum, expand_ranges
+from orbital_rebalancer.constellation.battery import (
+    TICK_BITS,
+    TICKS_PER_INTERVAL,
+    UNITS_PER_WATT,
+    Battery,
+)
 from orbital_rebalancer.constellation.income import HOUR_S, IncomeProfile
 from orbital_rebalancer.records.arrays import LOAD
-
-# Events are sorted and summed in fixed point, so that the result does not depend on the order in
-# which a CPU-specific sort leaves simultaneous events.
-_TICK_BITS = 46
-_TICKS_PER_INTERVAL = 2**_TICK_BITS - 1
-_UNITS_PER_WATT = 2.0**36
 
 
 def sum_energy_wh(loads: RecordArray) -> float:
@@ -61,6 +61,12 @@ class EnergyModel:
         )
 
     @cached_property
+    def battery(self) -> Battery:
+        """The scalar form of a model of one satellite."""
+        columns = self.battery_wh, self.reserve_wh, self.compute_w, self.transmit_w, self.receive_w
+        return Battery(self._income, *(column.item() for column in columns))
+
+    @cached_property
     def _sunlight_offsets(self) -> IntArray:
         return self.sunlight["satellite"].searchsorted(np.arange(len(self.period_s) + 1))
 
@@ -75,7 +81,7 @@ class EnergyModel:
             if field.name not in ("sunlight", "end_s")
         }
         model = replace(self, sunlight=sunlight, **parameters)
-        model._income.find_knots(0.0)  # here, so that forked processes share the profile
+        _ = model.battery  # here, so that forked processes share the profile
         return model
 
     def add_idle_load(self, loads_w: FloatArray) -> "EnergyModel":
@@ -180,19 +186,19 @@ class EnergyModel:
 
         duration_s = end_s - start_s
         fractions = np.minimum(np.maximum(offsets_s, 0), duration_s) / (duration_s or 1.0)
-        keys = (owners << _TICK_BITS) + np.rint(fractions * _TICKS_PER_INTERVAL).astype(np.int64)
+        keys = (owners << TICK_BITS) + np.rint(fractions * TICKS_PER_INTERVAL).astype(np.int64)
         order = keys.argsort()
         keys = keys[order]
-        owners = keys >> _TICK_BITS
+        owners = keys >> TICK_BITS
         event_counts = np.bincount(owners)
         stops = event_counts.cumsum()
         firsts = stops - event_counts
-        steps = np.rint(powers_w[order] * _UNITS_PER_WATT).astype(np.int64)
+        steps = np.rint(powers_w[order] * UNITS_PER_WATT).astype(np.int64)
         net_units = steps.cumsum()
         net_units -= (net_units[firsts] - steps[firsts])[owners]
 
         # Consecutive satellites are one tick apart, and the subtraction below removes that tick.
-        unit_wh = duration_s / (_TICKS_PER_INTERVAL * _UNITS_PER_WATT * HOUR_S)
+        unit_wh = duration_s / (TICKS_PER_INTERVAL * UNITS_PER_WATT * HOUR_S)
         path_wh = np.zeros(len(keys))
         ((keys[1:] - keys[:-1]) * unit_wh * net_units[:-1]).cumsum(out=path_wh[1:])
         path_wh -= path_wh[firsts][owners]

@@ -85,6 +85,16 @@ class IncomeProfile:
             self._previous_search = knots, starts_s, ends_s  # one assignment: safe across threads
         return knots
 
+    def get_knot(self, knot: int) -> tuple[float, float, float, float, float]:
+        """Return its time, the next knot's, its power, its total, and the lowest later total."""
+        return (
+            self.times_s.item(knot),
+            self._next_times_s.item(knot),
+            self.powers_w.item(knot),
+            self._totals_wh.item(knot),
+            self._later_minima_wh.item(knot),
+        )
+
     def get_state(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the net income up to time_s, and the largest net loss from then until end_s.
 

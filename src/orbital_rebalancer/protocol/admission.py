@@ -4,19 +4,15 @@ import math
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
+from orbital_rebalancer.constellation.battery import Load as Load
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.messages import LeaseHeader, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.records.arrays import LOAD, HopKind
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Gauge, Reservation, Rival
-
-Load = tuple[float, float, float]
-"""(start_s, end_s, power_w)"""
-
 
 EMPTY_ACCOUNT = Account(0, 0, b"", 0.0, 0.0, {})
 RIVAL_TIMEOUT_S = 10.0
@@ -40,14 +36,15 @@ def _list_loads(
     training: tuple[float, float] | None,
     admission: Admission,
 ) -> list[Load]:
-    transmit_w, receive_w = energy.transmit_w.item(), energy.receive_w.item()
+    battery = energy.battery
+    transmit_w, receive_w = battery.transmit_w, battery.receive_w
     loads = [
         (hop.start_s, hop.end_s, transmit_w if hop.source == satellite else receive_w)
         for hop in hops
         if admission == Admission.ALL or hop.kind != HopKind.TILES
     ]
     if training is not None and admission != Admission.RELAY_ONLY:
-        loads.append((*training, energy.compute_w.item()))
+        loads.append((*training, battery.compute_w))
     return loads
 
 
@@ -59,13 +56,11 @@ def _integrate_loads(
     loads: list[Load],
 ) -> tuple[float, float]:
     """Return the level at the end of interval_s, without what loads draw later, and the margin."""
-    table = np.array([(0, *load) for load in loads], LOAD)
-    reservations = account.reservations if account else []
-    prepaid_loads = [load for reservation in reservations for load in reservation.loads]
-    prepaid_loads += account.prepaid_loads if account else []
-    prepaid = np.array([(0, *load) for load in prepaid_loads], LOAD)
-    trajectory = energy.debit_loads(np.array([level_wh]), *interval_s, table, prepaid)
-    return trajectory.end_levels_wh.item(), trajectory.margins_wh.item()
+    prepaid_loads = account.prepaid_loads if account else []
+    if account and account.reservations:
+        reserved = [load for reservation in account.reservations for load in reservation.loads]
+        prepaid_loads = reserved + prepaid_loads
+    return energy.battery.debit_loads(level_wh, *interval_s, loads, prepaid_loads)
 
 
 def get_start_level_wh(
@@ -97,7 +92,7 @@ def admit_actions(
     lease, step_loads = header.lease, []
     if lease is not None and lease.leader == satellite and lease.step_s:
         step_loads = [
-            (header.deadline_s - lease.step_s, header.deadline_s, energy.compute_w.item())
+            (header.deadline_s - lease.step_s, header.deadline_s, energy.battery.compute_w)
         ]
     debits = account.debits if account is not None and account.epoch == tag.epoch else {}
     if account is not None and header.plan_id in debits:
