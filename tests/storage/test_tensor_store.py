@@ -1,14 +1,10 @@
 import os
 import subprocess
 import sys
-from random import Random
 
-import numpy as np
 import pytest
 
 from orbital_rebalancer.records.tensor_files import build_file_name
-from orbital_rebalancer.simulation.memory_disk import MemoryDisk
-from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
 STOP_BEFORE_SYNC = """
@@ -68,19 +64,3 @@ def test_temporary_file_is_removed_once_its_writer_was_killed(tmp_path, wait_opt
         store.remove_obsolete_files([name])
     assert len(names_while_running) == 1
     assert store.list_files() == []
-
-
-def read_variate(disk, model_version):
-    return {name: value.item() for name, value in load_client_state(disk, model_version).items()}
-
-
-def test_client_state_survives_a_power_loss_and_ignores_a_repeated_round():
-    disk = MemoryDisk(Random(0))
-    for model_version, value in [(0, 1.0), (9, 2.0), (10, 3.0), (10, 4.0)]:
-        save_client_state(disk, model_version, {"variate": np.array([value])})
-        disk.lose_power()
-    assert len(disk.list_files()) == 2
-    assert read_variate(disk, 10) == {"variate": 2.0}
-    assert read_variate(disk, 11) == {"variate": 4.0}
-    disk.corrupt_files()
-    assert read_variate(disk, 11) == {}

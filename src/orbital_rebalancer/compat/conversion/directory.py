@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.compat.conversion.client_states import convert_client_states
 from orbital_rebalancer.compat.conversion.etcd_keys import convert_etcd_keys
 from orbital_rebalancer.compat.conversion.fault_checkpoint import restore_fault_checkpoint
 from orbital_rebalancer.compat.conversion.inputs import convert_inputs
@@ -52,6 +53,7 @@ def convert_run(
                 call_in_worker(partial(convert_inputs, scenario, directory, options))
                 _add_light_times(directory)
                 restore_fault_checkpoint(directory, options.host_index)
+                convert_client_states(directory)
                 convert_etcd_keys(log)
         write_identity(directory, replace(read_identity(directory), format_version=FORMAT_VERSION))
         sync_path(directory.root)

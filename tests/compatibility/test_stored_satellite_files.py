@@ -1,0 +1,27 @@
+"""The client states and gauges of format version 7 are converted without loss."""
+
+import zlib
+
+import numpy as np
+
+from orbital_rebalancer.compat.conversion.client_states import convert_client_states
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.tensor_files import encode_tensors
+from orbital_rebalancer.storage.client_state import LOG_NAME, load_client_state
+from orbital_rebalancer.storage.disk import DirectoryDisk
+
+
+def test_client_states_survive_a_repeated_conversion(tmp_path):
+    directory = RunDirectory(tmp_path)
+    (store := directory.get_satellite_directory(0)).mkdir(parents=True)
+    for versions in (9, 10), (10,):  # The first conversion has left the second file.
+        for version in versions:
+            payload = encode_tensors({"variate": np.array([version])})
+            crc = zlib.crc32(payload).to_bytes(4, "little")
+            (store / f"client-state-{version:09d}").write_bytes(crc + payload)
+        convert_client_states(directory)
+    disk = DirectoryDisk(store)
+    disk.open_directory()
+    assert disk.list_files() == [LOG_NAME]
+    assert [load_client_state(disk, key)["variate"].item() for key in (10, 11)] == [9, 10]
+    disk.close()
