@@ -11,7 +11,7 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.log import RoundOutcome
+from orbital_rebalancer.records.log import RoundOutcome, RoundSpec
 
 Samples = dict[tuple[int, int, int], int]
 """The index of the Trained event behind each (satellite, sample_count, checksum)."""
@@ -74,16 +74,22 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
         )
 
 
+def _get_costs(spec: RoundSpec | None) -> tuple[float, float]:
+    """Return the costs of a round and of a sample. A sample costs at least its stage's pass."""
+    if spec is None:
+        return 0, 1
+    pass_cost = work.pass_flops / work.whole_pass_flops if (work := spec.trainer_work) else 1
+    return max(spec.fixed_sample_cost, 0), max(spec.sample_cost, pass_cost)
+
+
 def _check_speeds(
     log: LogReplay, trainings: RecordArray, tiles_per_s: FloatArray, findings: Findings
 ) -> None:
     durations_s = trainings["end_s"] - trainings["start_s"]
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
     specs = [epoch.spec for epoch in log.epochs]
-    costs = [(spec.fixed_sample_cost, spec.sample_cost) if spec else (0, 1) for spec in specs]
-    fixed_costs, sample_costs = np.maximum(np.reshape(costs, (-1, 2)), (0, 1))[
-        trainings["epoch"] - 1
-    ].T
+    costs = np.reshape([_get_costs(spec) for spec in specs], (-1, 2))
+    fixed_costs, sample_costs = costs[trainings["epoch"] - 1].T
     is_too_fast = fixed_costs + sample_costs * trainings["sample_count"] > max_counts
     for row, duration_s in zip(trainings[is_too_fast], durations_s[is_too_fast], strict=True):
         findings.add_violation(

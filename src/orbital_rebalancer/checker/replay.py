@@ -36,6 +36,7 @@ from orbital_rebalancer.checker.processors import (
 )
 from orbital_rebalancer.checker.repeats import check_parcel_repeats, check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
+from orbital_rebalancer.checker.stages import check_stages
 from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.summary import select_results
 from orbital_rebalancer.checker.tile_set import count_tiles
@@ -120,6 +121,7 @@ class Replay:
             self._bursts.check_run(history, self._bundles, contacts)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             check_training_charges(self._scenario, log, rates, findings)
+            check_stages(log, history, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)

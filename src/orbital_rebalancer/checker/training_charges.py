@@ -48,7 +48,7 @@ def _describe_wrong_costs(spec: RoundSpec, samples_per_flop: float) -> str:
         np.add(work.parameter_flops, (0, codec_flops)),
         strict=True,
     ):
-        expected = tile_flops / work.pass_flops + samples_per_flop * parameter_flops
+        expected = tile_flops / work.whole_pass_flops + samples_per_flop * parameter_flops
         if not math.isclose(cost, expected, rel_tol=RELATIVE_TOLERANCE):
             return f"{name} is {cost:g} samples, but its operations take {expected:g}"
     return ""

@@ -11,6 +11,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.round import get_components
 from orbital_rebalancer.training.server_state import ServerState
+from orbital_rebalancer.training.stages import convert_state, get_stage_layout
 
 
 def describe_encoding(
@@ -50,7 +51,8 @@ def describe_broadcast(
     layout: ParameterLayout, state: ServerState, recipe: Recipe, broadcast: ByteArray
 ) -> ModelEncoded:
     """Decode broadcast as a trainer does, and compare it with the start point of state."""
-    exact = state["parameters"]
+    state = convert_state(layout, state, recipe.stage)
+    layout, exact = get_stage_layout(layout, recipe.stage), state["parameters"]
     if (last_step := state.get(f"{recipe.algorithm}/last_step")) is not None:
         exact = exact + recipe.lookahead * last_step
     received = get_components(layout, recipe).broadcast_codec.decode(broadcast)

@@ -23,6 +23,7 @@ from orbital_rebalancer.training.checkpoint import (
     CHECKPOINT_BITS,
     decode_checkpoint,
     encode_checkpoint,
+    find_checkpoint_stage,
 )
 from orbital_rebalancer.training.cost import (
     compute_nominal_ratio,
@@ -43,6 +44,12 @@ from orbital_rebalancer.training.server_state import (
     build_scalars,
     get_published_parameters,
     initialize_state,
+)
+from orbital_rebalancer.training.stages import (
+    get_stage_layout,
+    get_state_stage,
+    label_state,
+    project_parameters,
 )
 
 MAX_PIECE_COUNT = 32
@@ -140,20 +147,26 @@ class ModelServer:
         )
 
     def encode_checkpoint(self) -> bytes:
+        layout = get_stage_layout(self._layout, get_state_stage(self.state))
         parameters = get_published_parameters(self.state)
-        return encode_checkpoint(self._layout, parameters, CHECKPOINT_BITS).tobytes()
+        return encode_checkpoint(layout, parameters, CHECKPOINT_BITS).tobytes()
 
     def publish_checkpoint(self, checkpoint: bytes) -> Effects[None]:
         """Record what checkpoint, which is about to be sent, decodes to."""
         data, digest = np.frombuffer(checkpoint, np.uint8), compute_state_digest(self.state)
-        models = get_published_parameters(self.state), self._decode_checkpoint(checkpoint)
+        decoded = self._decode_checkpoint(checkpoint)
+        layout = get_stage_layout(self._layout, get_state_stage(decoded))
+        models = get_published_parameters(self.state), decoded["parameters"]
         yield Record(
-            describe_encoding(self._layout, data, CHECKPOINT_BITS, digest.published_hash, *models)
+            describe_encoding(layout, data, CHECKPOINT_BITS, digest.published_hash, *models)
         )
 
-    def _decode_checkpoint(self, checkpoint: bytes) -> Float32Array:
-        data = np.frombuffer(checkpoint, np.uint8)
-        return decode_checkpoint(self._layout, data, CHECKPOINT_BITS, self._config.initialize())
+    def _decode_checkpoint(self, checkpoint: bytes) -> ServerState:
+        stage = find_checkpoint_stage(self._layout, len(checkpoint), CHECKPOINT_BITS)
+        layout, data = get_stage_layout(self._layout, stage), np.frombuffer(checkpoint, np.uint8)
+        initial = project_parameters(self._layout, stage, self._config.initialize())
+        parameters = decode_checkpoint(layout, data, CHECKPOINT_BITS, initial)
+        return label_state(initialize_state(parameters), stage)
 
     def publish_weights(self, round_count: int) -> Effects[bytes]:
         """Return the model for a lease's holder. An untrained one follows from the seed."""
@@ -167,16 +180,17 @@ class ModelServer:
     def restart_from_weights(self, weights: bytes, round_count: int) -> None:
         """Start with an empty optimizer from the result of publish_weights."""
         if self._layout.is_pretrained:
-            self._restart_optimizer(np.frombuffer(weights, np.float32).copy(), round_count)
+            parameters = np.frombuffer(weights, np.float32).copy()
+            self._restart_optimizer(initialize_state(parameters), round_count)
         elif round_count:
             self.restart_from_checkpoint(weights, round_count)
         else:
-            self._restart_optimizer(self._config.initialize(), 0)
+            self._restart_optimizer(initialize_state(self._config.initialize()), 0)
 
     def restart_from_checkpoint(self, checkpoint: bytes, round_count: int) -> None:
         self._restart_optimizer(self._decode_checkpoint(checkpoint), round_count)
 
-    def _restart_optimizer(self, parameters: Float32Array, round_count: int) -> None:
-        self.state = initialize_state(parameters)
+    def _restart_optimizer(self, state: ServerState, round_count: int) -> None:
+        self.state = state
         if round_count:
             self.state |= build_scalars(round_count=round_count)

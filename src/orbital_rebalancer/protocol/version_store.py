@@ -32,9 +32,9 @@ from orbital_rebalancer.training.round import (
 )
 from orbital_rebalancer.training.server_state import (
     ServerState,
-    get_published_parameters,
     initialize_state,
 )
+from orbital_rebalancer.training.stages import expand_published_parameters, get_stage_layout
 from orbital_rebalancer.training.trainer import compute_balanced_accuracy
 
 
@@ -71,7 +71,7 @@ class VersionStore(ModelServer):
         """Advance state and make it durable. The caller commits the result, or ends its term."""
         outcome = yield from self.take_step(recipe, update_sum, contributions)
         tensors = convert_update_to_tensors(update_sum)
-        if frozen := self._layout.frozen:
+        if frozen := get_stage_layout(self._layout, recipe.stage).frozen:
             tensors[FROZEN_RANGES_NAME] = np.array([(part.offset, part.size) for part in frozen])
         data = encode_tensors(tensors)
         files = {build_file_name(len(self._versions), "update", data): data}
@@ -110,7 +110,7 @@ class VersionStore(ModelServer):
         version = len(self._versions)
         with ThreadPoolExecutor(1) as executor:  # a large model is evaluated in other processes
             state_file = executor.submit(self._encode_state, version)
-            recalls = self._evaluate(get_published_parameters(self.state))
+            recalls = self._evaluate(expand_published_parameters(self._layout, self.state))
         return ModelVersion(
             version=version,
             files=(yield from self._store_version(version, update_file, state_file.result())),
@@ -164,7 +164,8 @@ class VersionStore(ModelServer):
         self, version: int, state_file: dict[str, bytes] | None = None
     ) -> dict[str, bytes]:
         logged_name = self._versions[version].model if version < len(self._versions) else None
-        model = self._config.export(get_published_parameters(self.state), logged_name)
+        parameters = expand_published_parameters(self._layout, self.state)
+        model = self._config.export(parameters, logged_name)
         model_file = {build_file_name(version, "model", model): model}
         return model_file | (state_file or self._encode_state(version))
 

@@ -1,11 +1,21 @@
 """Everything that decides one round's arithmetic."""
 
+from enum import IntEnum
+
 import msgspec
 
 FLOAT_BITS = 32
 """As broadcast_bits: the model is sent as float32, without rounding."""
 EXACT_BITS = 64
 """As update_bits: fixed point with 24 fractional bits, wide enough for any sum."""
+
+
+class Stage(IntEnum):
+    """Which model a round trains. training/stages.py defines the smaller ones."""
+
+    WHOLE = 0
+    TIED = 1  # a kernel is the binomial filter times a matrix over the channels
+    DERIVATIVES = 2  # a kernel above 2 x 2 also has that filter's two derivatives
 
 
 class Recipe(
@@ -17,6 +27,7 @@ class Recipe(
     """
 
     algorithm: str = "fedavgm"
+    stage: Stage = Stage.WHOLE
     batch_size: int = 32
     broadcast_bits: float = FLOAT_BITS
     omits_frozen: bool = False

@@ -24,6 +24,7 @@ from orbital_rebalancer.runs.region_accuracy import summarize_regions
 from orbital_rebalancer.scenario.tables import write_table
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.training.server_state import get_published_parameters
+from orbital_rebalancer.training.stages import expand_published_parameters
 
 
 def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
@@ -33,7 +34,8 @@ def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
     if content := store.read_file(files.model):
         return content
     if state := store.read_file(files.state):
-        content = job.export_model(get_published_parameters(decode_tensors(state)), files.model)
+        parameters = expand_published_parameters(job.trainer.model.layout, decode_tensors(state))
+        content = job.export_model(parameters, files.model)
         if is_intact(files.model, content):
             store.write_files({files.model: content})
             return content

@@ -255,6 +255,13 @@ class TrainingSettings(Section, frozen=True):
     algorithm: Annotated[
         str, describe_key('"auto", the name of an algorithm, or "package.module:name".')
     ] = "auto"
+    grow_kernels: Annotated[
+        bool | Literal["auto"],
+        describe_key(
+            "Train a new model's convolutions with tied taps first, which is cheaper, and free "
+            'them as progress slows. "auto" does so if the planner chooses the algorithm.'
+        ),
+    ] = "auto"
     aggregator: Annotated[
         Literal["auto", "ground", "orbit"],
         describe_key('Where the leader runs. With "auto" the planner chooses.'),

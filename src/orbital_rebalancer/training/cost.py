@@ -1,8 +1,9 @@
 """What a round with a recipe costs in mission terms.
 
 The real tiles and model are scaled down by different ratios, so there are two kinds of work. Work
-on tiles is charged in proportion to a sample of plain SGD. Work on parameters is multiplied by the
-nominal ratio and charged at its processor's flops, on a trainer as on the server.
+on tiles is charged in proportion to a sample of plain SGD on the whole model. Work on parameters is
+multiplied by the nominal ratio and charged at its processor's flops, on a trainer as on the server.
+Every layout in this file's arguments is that of the whole model.
 """
 
 from typing import NamedTuple
@@ -10,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
-from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
+from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe, Stage
 from orbital_rebalancer.records.work import CODEC_FLOPS, TrainerWork
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import count_factor_flops
@@ -18,6 +19,7 @@ from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import count_packed_bytes
 from orbital_rebalancer.training.round import count_exact_values, get_components
 from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
+from orbital_rebalancer.training.stages import describe_model, get_stage_layout
 from orbital_rebalancer.training.whitening import count_whitening_flops
 
 
@@ -30,13 +32,15 @@ class RoundCost(NamedTuple):
     carry_bits: float
     """What a sum grows by each time that its term count doubles."""
     sample_cost: float
-    """A trainer's time per sample, relative to a sample of plain SGD."""
+    """A trainer's time per sample, relative to a sample of plain SGD on the whole model."""
     fixed_sample_cost: float
     """A trainer's time per round, in samples of plain SGD."""
     server_s: float
     """The server's step on the ground."""
     step_s: float = 0.0
     """The same step on a satellite."""
+    model_share: float = 1.0
+    """The stage's share of the whole model's size, and so of a checkpoint or the server's state."""
 
     def count_sum_bits(self, term_counts: FloatArray | int) -> FloatArray:
         """Return the size of sums of term_counts updates, which is 0 for none."""
@@ -54,13 +58,14 @@ def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
     client, server, _, broadcast_codec, _ = get_components(layout, recipe)
     sample_flops, round_flops = map(float, client.count_parameter_flops())
     sample_tile_flops, round_tile_flops = map(float, client.count_flops())
-    moment_flops, _ = count_whitening_flops(layout, recipe)
+    moment_flops, _ = count_whitening_flops(client.layout, recipe)
     vector_count = 1 + len(server.broadcast_names)
     return TrainerWork(
-        pass_flops=float(layout.sample_flops),
+        pass_flops=float(client.layout.sample_flops),
         tile_flops=(sample_tile_flops, round_tile_flops),
         parameter_flops=(sample_flops, round_flops + moment_flops),
         decoded_value_count=vector_count * broadcast_codec.model_codec.value_count,
+        whole_model=None if recipe.stage is Stage.WHOLE else describe_model(layout),
     )
 
 
@@ -74,10 +79,10 @@ def _count_codec_flops(recipe: Recipe, layout: ParameterLayout) -> float:
 def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
     """Return the real operations from the sum of the updates to the next broadcast."""
     client, server, _, _, is_shaped = get_components(layout, recipe)
-    _, whitening_flops = count_whitening_flops(layout, recipe)
+    _, whitening_flops = count_whitening_flops(server.layout, recipe)
     flops = server.count_flops() + _count_codec_flops(recipe, layout) + whitening_flops
     if is_shaped:
-        factor_flops = count_factor_flops(layout, client.recipe)
+        factor_flops = count_factor_flops(client.layout, client.recipe)
         shaping_flops = 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
         flops += (1 + len(server.broadcast_names)) * shaping_flops
     return float(flops)
@@ -95,13 +100,16 @@ def compute_round_cost(
     server_s = ratio * count_server_flops(recipe, layout) / scenario.ground.flops
     sample_flops, round_flops = work.parameter_flops
     round_flops += _count_codec_flops(recipe, layout)
+    pass_flops = work.whole_pass_flops
+    pass_cost = work.pass_flops / pass_flops
     return RoundCost(
         broadcast_bits=ratio * 8 * broadcast_codec.byte_count,
         update_bits=ratio
         * (64 * count_exact_values(layout, recipe) + recipe.update_bits * plane_bits),
         carry_bits=ratio * plane_bits,
-        sample_cost=1 + work.tile_flops[0] / work.pass_flops + samples_per_flop * sample_flops,
-        fixed_sample_cost=work.tile_flops[1] / work.pass_flops + samples_per_flop * round_flops,
+        sample_cost=pass_cost + work.tile_flops[0] / pass_flops + samples_per_flop * sample_flops,
+        fixed_sample_cost=work.tile_flops[1] / pass_flops + samples_per_flop * round_flops,
         server_s=server_s,
         step_s=server_s * scenario.ground.flops / satellite_flops,
+        model_share=get_stage_layout(layout, recipe.stage).size / layout.size,
     )

@@ -10,6 +10,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.base.parallel import map_in_threads
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.records.work import Kernel
 
 MIN_ELEMENTS_PER_THREAD = 2**14
 Part = TypeVar("Part", bound="Matrix | Segment")
@@ -54,6 +56,8 @@ class Matrix:
     """Whether the flat vector stores the weight as [outputs, inputs], as PyTorch does."""
     rows_per_tile: int = 1
     """Applications per tile, such as output positions. 0 if no LayerObserver sees this layer."""
+    kernel: Kernel | None = None
+    """Set if the model can execute this convolution with tied taps."""
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -117,6 +121,13 @@ class ParameterLayout:
     """The matrices that the factory does not draw from the seed. Whitening keeps them."""
     detached_offsets: tuple[int, ...] = ()
     """Of the tensors outside the traced autograd graph. They decay only if they get a gradient."""
+    stage: Stage = Stage.WHOLE
+    omitted_count: int = 0
+    """How much longer the whole model's flat vector is."""
+
+    @property
+    def whole_size(self) -> int:
+        return self.size + self.omitted_count
 
     def has_gradient(self, span: slice, gradient: Float32Array) -> bool:
         """Whether the tensor at span is in the autograd graph, or is not 0 in gradient."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
@@ -47,6 +48,12 @@ class Model(Protocol):
     """The loss of the last compute_gradient."""
     errors: Float32Array
     """For each of its tiles, 1 minus the probability of the label."""
+
+    def get_stage_model(self, stage: Stage) -> "Model":
+        """Return the model that executes stage, which may share memory with this one.
+
+        Its layout is that of stages.get_stage_layout.
+        """
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """Return a new flat vector of initial values."""

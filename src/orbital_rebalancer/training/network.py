@@ -13,6 +13,8 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.records.work import Kernel
 from orbital_rebalancer.training.kernels import Relu, allocate_aligned
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.model import (
@@ -22,6 +24,7 @@ from orbital_rebalancer.training.model import (
     count_parameters,
     split_tensors,
 )
+from orbital_rebalancer.training.stages import get_stage_layout
 from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 FEATURE_COUNT = 64
@@ -36,12 +39,14 @@ class LayerSize(NamedTuple):
     input_count: int
     output_count: int
     rows_per_tile: int = 1
+    kernel: Kernel | None = None
 
 
 class Encoder(Protocol):
     """The layers that map a tile to FEATURE_COUNT features.
 
-    A layer is one matrix[input width + 1, output width] whose last row is the bias.
+    A layer is one matrix[input width + 1, output width] whose last row is the bias. A layer
+    with a Kernel is tied if its matrix has only a row for each input channel.
     """
 
     def __init__(
@@ -62,15 +67,23 @@ class Encoder(Protocol):
 class Network:
     """A built-in Model. The head's activations have one column per tile and a last row of ones."""
 
-    def __init__(self, encoder_type: type[Encoder], spec: TileSpec, batch_size: int) -> None:
+    def __init__(
+        self,
+        encoder_type: type[Encoder],
+        spec: TileSpec,
+        batch_size: int,
+        stage: Stage = Stage.WHOLE,
+    ) -> None:
         self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
-        self.layout = _build_layout(
+        layout = _build_layout(
             encoder_type.get_layer_sizes(spec)
             | {
                 "hidden": LayerSize(FEATURE_COUNT, HIDDEN_COUNT),
                 "output": LayerSize(HIDDEN_COUNT, spec.class_count),
             }
         )
+        self.layout = get_stage_layout(layout, stage)
+        self._stage_models = {stage: self}
         self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
@@ -80,6 +93,14 @@ class Network:
         self.errors: Float32Array = np.empty(0, np.float32)
         self._evaluator: Network | None = None
         self._allocate_buffers(self._get_capacity(batch_size))
+
+    def get_stage_model(self, stage: Stage) -> "Network":
+        if stage not in self._stage_models:
+            self._stage_models[stage] = self._build_network(stage)
+        return self._stage_models[stage]
+
+    def _build_network(self, stage: Stage) -> "Network":
+        return Network(self._encoder_type, self.spec, self._batch_size, stage)
 
     def _get_capacity(self, batch_size: int) -> int:
         return max(1, min(batch_size, MAX_PIXELS_PER_PASS // self.spec.tile_size**2))
@@ -131,7 +152,7 @@ class Network:
         if self._capacity != self._get_capacity(self._batch_size):
             # Resizing would move parameters, and change the rounding of the round's later steps.
             if self._evaluator is None:
-                self._evaluator = Network(self._encoder_type, self.spec, self._batch_size)
+                self._evaluator = self._build_network(self.layout.stage)
             self._evaluator.parameters[:] = self.parameters
             return self._evaluator.compute_logits(tiles)
         logits = np.empty((len(tiles), len(self._logits)), np.float32)
@@ -251,12 +272,12 @@ class Network:
 def _build_layout(sizes: dict[str, LayerSize]) -> ParameterLayout:
     matrices: list[Matrix] = []
     offset = flops = 0
-    for name, (input_count, output_count, row_count) in sizes.items():
+    for name, (input_count, output_count, row_count, kernel) in sizes.items():
         # The forward product, the weight gradient and, except in the first layer, the input's.
         flops += (6 if matrices else 4) * row_count * input_count * output_count
         bias_offset = offset + input_count * output_count
         matrices.append(
-            Matrix(name, input_count, output_count, offset, bias_offset, rows_per_tile=row_count)
+            Matrix(name, input_count, output_count, offset, bias_offset, False, row_count, kernel)
         )
         offset = bias_offset + output_count
     return ParameterLayout(offset, matrices[-1].output_count, flops, tuple(matrices))

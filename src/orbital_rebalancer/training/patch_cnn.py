@@ -2,6 +2,7 @@
 
 Pixels are stored in patch order, so each convolution is one matrix product: over the 2x2 patches,
 then over the 4x4 blocks. Nearly all of a run's arithmetic is here (journal/sgd-step.md).
+With tied taps, the second product reads the mean of each block's four patches.
 """
 
 from functools import cache
@@ -11,6 +12,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.work import Kernel
 from orbital_rebalancer.training.kernels import (
     Bias,
     Relu,
@@ -37,7 +39,8 @@ class PatchEncoder:
         self._block_gradient = gradients["block"]
         self._normalization = _build_normalization(spec)
         self._raw_layer = scratch.allocate(*self._patch_layer.shape)
-        self._transposed_block_weight = scratch.allocate(FEATURE_COUNT, BLOCK_INPUT_COUNT)
+        input_count = len(self._block_weight)
+        self._transposed_block_weight = scratch.allocate(FEATURE_COUNT, input_count)
 
         position_count = (spec.tile_size // 4) ** 2
         block_count = capacity * position_count
@@ -45,6 +48,11 @@ class PatchEncoder:
         self._ones = allocate_aligned(len(self._pixels))
         self._ones[:] = 1
         self._patches = scratch.allocate(4 * block_count, PATCH_CHANNEL_COUNT)
+        self._is_tied = input_count < BLOCK_INPUT_COUNT
+        self._block_patches = self._patches.reshape(block_count, 4, PATCH_CHANNEL_COUNT)
+        self._block_inputs = self._patches.reshape(block_count, BLOCK_INPUT_COUNT)
+        if self._is_tied:
+            self._block_inputs = scratch.allocate(block_count, input_count)
         self._blocks = scratch.allocate(block_count, FEATURE_COUNT)
         self._tile_blocks = self._blocks.reshape(capacity, position_count, FEATURE_COUNT)
         self._features = scratch.allocate(capacity, FEATURE_COUNT)
@@ -52,27 +60,31 @@ class PatchEncoder:
             Bias(self._patches, scratch),
             Bias(self._blocks, scratch),
         )
-        self._patch_relu, self._block_relu = Relu(self._patches), Relu(self._tile_blocks)
+        self._patch_relu = Relu(self._block_patches)
+        self._block_relu = Relu(self._tile_blocks)
         self._pooling_weights = allocate_aligned(position_count)
         self._pooling_weights[:] = 1 / position_count
 
         is_split = has_small_matrix_kernel() and block_count % ROWS_PER_PRODUCT == 0
         product_count = block_count // ROWS_PER_PRODUCT if is_split else 1
-        self._stacked_patches = self._patches.reshape(product_count, -1, BLOCK_INPUT_COUNT)
+        self._stacked_inputs = self._block_inputs.reshape(product_count, -1, input_count)
         self._stacked_blocks = self._blocks.reshape(product_count, -1, FEATURE_COUNT)
         # The partial gradients are summed before the activation gradients overwrite them.
         partial_count = product_count * self._block_weight.size
-        shared = scratch.allocate(max(partial_count, self._patches.size))
+        shared = scratch.allocate(max(partial_count, self._block_inputs.size))
         self._partial_gradients = shared[:partial_count].reshape(-1, *self._block_weight.shape)
-        self._activation_gradients = shared[: self._patches.size].reshape(self._patches.shape)
-        self._stacked_gradients = self._activation_gradients.reshape(self._stacked_patches.shape)
+        self._input_gradients = shared[: self._block_inputs.size].reshape(
+            block_count, -1, PATCH_CHANNEL_COUNT
+        )
+        self._stacked_gradients = self._input_gradients.reshape(self._stacked_inputs.shape)
 
     @staticmethod
     def get_layer_sizes(spec: TileSpec) -> dict[str, LayerSize]:
-        block_count = (spec.tile_size // 4) ** 2
+        block_count, side = (spec.tile_size // 4) ** 2, spec.tile_size // 2
+        kernel = Kernel(2, PATCH_CHANNEL_COUNT, FEATURE_COUNT, (side, side), block_count)
         return {
             "patch": LayerSize(4 * spec.band_count, PATCH_CHANNEL_COUNT, 4 * block_count),
-            "block": LayerSize(BLOCK_INPUT_COUNT, FEATURE_COUNT, block_count),
+            "block": LayerSize(BLOCK_INPUT_COUNT, FEATURE_COUNT, block_count, kernel),
         }
 
     def run_forward(self, tiles: ByteArray) -> Float32Array:
@@ -81,7 +93,10 @@ class PatchEncoder:
         np.matmul(self._pixels, self._raw_layer[:-1], out=self._patches)
         self._patch_bias.add_vector(self._raw_layer[-1])
         self._patch_relu.run_forward()
-        np.matmul(self._stacked_patches, self._block_weight, out=self._stacked_blocks)
+        if self._is_tied:
+            np.einsum("bpc->bc", self._block_patches, out=self._block_inputs)
+            self._block_inputs *= 0.25
+        np.matmul(self._stacked_inputs, self._block_weight, out=self._stacked_blocks)
         self._block_bias.add_vector(self._block_layer[-1])
         self._block_relu.run_forward()
         np.matmul(self._pooling_weights, self._tile_blocks, out=self._features)
@@ -92,16 +107,18 @@ class PatchEncoder:
         feature_gradients *= self._pooling_weights[0]
         self._block_relu.run_backward(feature_gradients[:, None])
         if observe:
-            observe("block", self._patches.reshape(-1, BLOCK_INPUT_COUNT), self._blocks)
+            observe("block", self._block_inputs, self._blocks)
         partials = self._partial_gradients
-        np.matmul(self._stacked_patches.mT, self._stacked_blocks, out=partials)
+        np.matmul(self._stacked_inputs.mT, self._stacked_blocks, out=partials)
         weight_gradient = self._block_gradient[:-1].reshape(-1)
         np.dot(ones[: len(partials)], partials.reshape(len(partials), -1), out=weight_gradient)
         np.dot(ones[: len(self._blocks)], self._blocks, out=self._block_gradient[-1])
 
         self._transposed_block_weight[:] = self._block_weight.T
         np.matmul(self._stacked_blocks, self._transposed_block_weight, out=self._stacked_gradients)
-        self._patch_relu.run_backward(self._activation_gradients)
+        if self._is_tied:
+            self._input_gradients *= 0.25
+        self._patch_relu.run_backward(self._input_gradients)
         if observe:
             inputs = self._pixels @ self._normalization[:-1, :-1]
             inputs += self._normalization[-1, :-1]

@@ -31,7 +31,7 @@ def can_whiten(layout: ParameterLayout) -> bool:
         return False
     if layout.matrices[0].name in layout.loaded_names:
         return False
-    return math.comb(layout.matrices[0].input_count + 1, 2) <= MAX_MOMENT_SHARE * layout.size
+    return math.comb(layout.matrices[0].input_count + 1, 2) <= MAX_MOMENT_SHARE * layout.whole_size
 
 
 def count_moment_values(layout: ParameterLayout, recipe: Recipe) -> int:

@@ -15,12 +15,14 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.training.deep_recipes import is_very_deep
 from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
     ClassTensor,
     LayerObserver,
+    Model,
     NamedArrays,
     Tensors,
     split_tensors,
@@ -56,6 +58,7 @@ from orbital_rebalancer.training.pytorch.probing import (
     seed_torch,
 )
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
+from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel, verify_kernels
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -120,7 +123,7 @@ class TorchModel:
                 for name in shared_names
                 if name in self._buffer_names or (name in tensors and tensors[name].requires_grad)
             ]
-            layout, self._observed_layers = trace_layout(self._module, tensors, images)
+            layout, self.observed_layers = trace_layout(self._module, tensors, images)
             has_batch_statistics = self._check_forward_passes(images)
             self._probe_evaluation(images)
             self.layout = replace(
@@ -157,10 +160,19 @@ class TorchModel:
             self._parameter_views.append((parameter, view))
         self._buffers = {name: torch.from_numpy(values[name]) for name in self._buffer_names}
         self._bind_tensors()
+        self._stage_models: dict[Stage, Model] = {Stage.WHOLE: self}
+        with preserve_generators(self._generators):
+            verify_kernels(self, self._module, images)
+        self._bind_tensors()
         self._monitor = None
         if is_import_path(model_name) and not (is_legacy or is_resuming()):
             buffers = [values[name] for name in self._buffer_names]
             self._monitor = DeterminismMonitor(model_name, self._module, self._generators, buffers)
+
+    def get_stage_model(self, stage: Stage) -> Model:
+        if stage not in self._stage_models:
+            self._stage_models[stage] = TiedTorchModel(self, stage)
+        return self._stage_models[stage]
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         if self._shared_mutable_names:  # Prediction loads every tensor, and so may share them.
@@ -264,7 +276,7 @@ class TorchModel:
         observe: LayerObserver | None,
     ) -> Float32Array:
         self._gradient.fill(0)
-        layers, get_buffer = self._observed_layers, self._module.get_buffer
+        layers, get_buffer = self.observed_layers, self._module.get_buffer
         constants = {name: get_buffer(name).clone() for name in self._constant_buffer_names}
         hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)
         with torch.enable_grad(), seed_new_generators(), hooks:

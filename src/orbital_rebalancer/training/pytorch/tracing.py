@@ -8,6 +8,7 @@ from typing import NamedTuple
 import torch
 from torch import nn
 
+from orbital_rebalancer.records.work import Kernel
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
 from orbital_rebalancer.training.pytorch.checks import run_seeded
 from orbital_rebalancer.training.pytorch.observation import ObservedLayer
@@ -73,6 +74,9 @@ def trace_layout(
             bias_offset=offsets[bias_name] if has_bias else None,
             is_transposed=True,
             rows_per_tile=0 if batch_axis is None else calls[layer][0].row_count // len(images),
+            kernel=None
+            if batch_axis is None
+            else _find_kernel(layer, calls[layer][0], len(images)),
         )
         matrices.append((call_order.get(layer, -1), matrix))
         if batch_axis is not None:
@@ -93,6 +97,22 @@ def trace_layout(
         ),
     )
     return layout, observed_layers
+
+
+def _find_kernel(layer: nn.Module, call: _Call, tile_count: int) -> Kernel | None:
+    """Describe an observable layer if it is a square convolution of trained features.
+
+    A convolution of the pixels gets no gradient for its input, and needs all of its taps.
+    """
+    if not (isinstance(layer, nn.Conv2d) and call.flops == 3 * call.forward_flops):
+        return None
+    size, (batch_size, *_, height, width) = layer.kernel_size[0], call.input_shape
+    is_plain = "_conv_forward" not in vars(layer) and tuple(layer.dilation) == (1, 1)
+    if not (is_plain and batch_size == tile_count and 1 < size == layer.kernel_size[1]):
+        return None
+    left, right, top, bottom = layer._reversed_padding_repeated_twice
+    shape = height + top + bottom, width + left + right
+    return Kernel(size, layer.in_channels, layer.out_channels, shape, call.row_count // tile_count)
 
 
 def _record_calls(

@@ -1,0 +1,71 @@
+"""Checks that a round of a smaller stage is charged the operations and values of that stage."""
+
+import math
+
+from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.history import ModelEncoded
+from orbital_rebalancer.records.log import RoundSpec
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.records.work import Kernel, ModelShape
+
+
+def check_stages(log: LogReplay, history: History, findings: Findings) -> None:
+    """Recount each stage from the whole model's shape, on which all rounds must agree.
+
+    A trainer's update has the length that its model computed, and the leader adds only updates of
+    RoundSpec.value_count. So a trainer that executes another stage contributes nothing.
+    """
+    element_counts = {
+        event.data_hash: event.element_count for event in history.list_events(ModelEncoded)
+    }
+    shapes, whole_flops = set[ModelShape](), set[float]()
+    for epoch in log.epochs:
+        spec, stage = epoch.spec, epoch.plans[0].schedule.get_recipe().stage
+        if spec is None or (work := spec.trainer_work) is None:
+            continue
+        whole_flops.add(work.whole_pass_flops)
+        shapes.update([work.whole_model] if work.whole_model else [])
+        error = _describe_wrong_stage(spec, stage, element_counts.get(spec.broadcast_hash))
+        if len(shapes) > 1 or len(whole_flops) > 1:
+            error = "the whole model's operations differ from those of an earlier round"
+        if error:
+            findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
+
+
+def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | None) -> str:
+    assert spec.trainer_work is not None
+    pass_flops, model = spec.trainer_work.pass_flops, spec.trainer_work.whole_model
+    if (model is None) != (stage is Stage.WHOLE):
+        return f"the recorded operations are not those of the stage {stage.name}"
+    if model is None:
+        return ""
+    flops, value_count = model.sample_flops, model.trained_count
+    for kernel in model.kernels:
+        tap_count, channel_pair_count = kernel.size**2, kernel.input_count * kernel.output_count
+        if stage is Stage.DERIVATIVES and tap_count == 4:
+            continue
+        filter_count = 1 if stage is Stage.TIED else 3
+        omitted_count = (tap_count - filter_count) * channel_pair_count
+        value_count -= omitted_count
+        flops += 2 * _count_filter_flops(kernel, stage) - 6 * omitted_count * kernel.position_count
+    if not math.isclose(pass_flops, flops, rel_tol=RELATIVE_TOLERANCE):
+        return f"a sample is charged {pass_flops:g} operations, but {stage.name} has {flops:g}"
+    if element_count not in (None, value_count):
+        return f"the broadcast has {element_count} values, but {stage.name} has {value_count}"
+    if spec.value_count + spec.exact_count < value_count:
+        return f"an update has fewer than the {value_count} values of {stage.name}"
+    return ""
+
+
+def _count_filter_flops(kernel: Kernel, stage: Stage) -> int:
+    """Each mean over 2 x 2 positions takes 4 operations, and shortens both sides by 1."""
+    (height, width), flops = kernel.padded_shape, 4 * kernel.position_count
+    for _ in range(kernel.size - 2):
+        height, width = height - 1, width - 1
+        flops += 4 * height * width
+    if stage is Stage.DERIVATIVES:  # for each axis, a difference and a mean of two
+        flops += 2 * (height * width + 2 * kernel.position_count)
+    return kernel.input_count * flops

@@ -1,0 +1,231 @@
+"""Stages of training: smaller models whose parameters expand exactly to the user's model.
+
+In a stage, a convolution's kernel is a sum of fixed filters, each times a matrix over the channels.
+The stage's flat vector holds those matrices in place of the kernel, and everything else unchanged
+and in the same order. journal/growing-kernels.md has the measurements.
+
+A stage is defined by its layout, a Model that executes it, and its conversions in this file. The
+codecs, algorithms and charges only see the layout.
+"""
+
+import math
+from dataclasses import replace
+from functools import cache, lru_cache
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.records.work import Kernel, ModelShape
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.server_state import (
+    ServerState,
+    build_scalars,
+    get_published_parameters,
+    get_scalar,
+)
+
+IS_ON_BY_DEFAULT = False
+MAX_COST_RATIO = 0.8
+"""A stage is skipped if its sample costs more than this share of the next stage's."""
+MODEL_VECTOR_NAMES = ("parameters", "average", "recovery/best_parameters")
+"""The tensors of a ServerState that are models."""
+
+
+def list_stages(scenario: Scenario, layout: ParameterLayout) -> tuple[Stage, ...]:
+    """Return the job's stages in the order of their release. The last is Stage.WHOLE."""
+    stages = [Stage.WHOLE]
+    setting = scenario.training.grow_kernels
+    is_on = IS_ON_BY_DEFAULT and not scenario.training.get_named_algorithm()
+    if (is_on if setting == "auto" else setting) and not layout.is_pretrained:
+        for stage in (Stage.DERIVATIVES, Stage.TIED):
+            flops = (get_stage_layout(layout, item).sample_flops for item in (stage, stages[0]))
+            if next(flops) <= MAX_COST_RATIO * next(flops):
+                stages.insert(0, stage)
+    return tuple(stages)
+
+
+def describe_model(layout: ParameterLayout) -> ModelShape:
+    """Return what the checker needs to count the operations and values of each stage."""
+    trained_count = layout.size - sum(segment.size for segment in layout.frozen)
+    kernels = tuple(matrix.kernel for matrix in layout.matrices if matrix.kernel)
+    return ModelShape(float(layout.sample_flops), trained_count, kernels)
+
+
+def count_filters(kernel: Kernel | None, stage: Stage) -> int:
+    """Return the number of fixed filters of kernel in stage, or 0 if all its taps are free."""
+    if kernel is None or stage is Stage.WHOLE:
+        return 0
+    return 1 if stage is Stage.TIED else 3 * (kernel.size > 2)
+
+
+def _count_filter_flops(kernel: Kernel, filter_count: int) -> int:
+    """Return the operations that apply the filters to one tile, as does their backward pass.
+
+    A binomial filter is size - 1 means over 2 x 2 positions, of 4 operations each. A derivative
+    replaces the last mean by a difference along one axis and a mean along the other.
+    """
+    height, width = kernel.padded_shape
+    mean_count = sum((height - index) * (width - index) for index in range(1, kernel.size - 1))
+    last_area = (height - kernel.size + 2) * (width - kernel.size + 2)
+    derivative_flops = (filter_count - 1) * (last_area + 2 * kernel.position_count)
+    return kernel.input_count * (4 * (mean_count + kernel.position_count) + derivative_flops)
+
+
+def get_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
+    """Return the layout of stage. layout is that of the whole model, or already that of stage."""
+    return layout if layout.stage is stage else _build_stage_layout(layout, stage)
+
+
+@lru_cache(maxsize=16)
+def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
+    if layout.stage is not Stage.WHOLE:
+        raise ValueError(f"expected the whole model's layout, got that of {layout.stage.name}")
+    input_counts, saved_flops, saved_forward_flops = {}, 0, 0
+    for matrix in layout.matrices:
+        if (kernel := matrix.kernel) and (filter_count := count_filters(kernel, stage)):
+            input_counts[matrix] = filter_count * kernel.input_count
+            product_count = (matrix.input_count - input_counts[matrix]) * matrix.output_count
+            product_flops = 2 * product_count * kernel.position_count
+            filter_flops = _count_filter_flops(kernel, filter_count)
+            saved_flops += 3 * product_flops - 2 * filter_flops
+            saved_forward_flops += product_flops - filter_flops
+
+    def shift_offset(offset: int) -> int:
+        return offset - sum(
+            (matrix.input_count - input_count) * matrix.output_count
+            for matrix, input_count in input_counts.items()
+            if matrix.weight_offset < offset
+        )
+
+    matrices = tuple(
+        replace(
+            matrix,
+            input_count=input_counts.get(matrix, matrix.input_count),
+            weight_offset=shift_offset(matrix.weight_offset),
+            bias_offset=None if matrix.bias_offset is None else shift_offset(matrix.bias_offset),
+        )
+        for matrix in layout.matrices
+    )
+    sample_flops = layout.sample_flops - saved_flops
+    return replace(
+        layout,
+        stage=stage,
+        size=(size := shift_offset(layout.size)),
+        omitted_count=layout.size - size,
+        sample_flops=sample_flops,
+        forward_share=max((layout.forward_flops - saved_forward_flops) / sample_flops, 1 / 3),
+        matrices=matrices,
+        vectors=tuple(replace(part, offset=shift_offset(part.offset)) for part in layout.vectors),
+        buffers=tuple(replace(part, offset=shift_offset(part.offset)) for part in layout.buffers),
+        detached_offsets=tuple(map(shift_offset, layout.detached_offsets)),
+    )
+
+
+@lru_cache(maxsize=16)
+def list_shared_ranges(layout: ParameterLayout, stage: Stage) -> tuple[tuple[slice, slice], ...]:
+    """Cut the vector of stage into ranges, each with its range in the whole model's vector.
+
+    A tied kernel's matrices correspond to the first elements of the kernel's own range.
+    """
+    pairs = zip(get_stage_layout(layout, stage).matrices, layout.matrices, strict=True)
+    stops = sorted(
+        (tied.ranges[0].stop, whole.ranges[0].stop)
+        for tied, whole in pairs
+        if tied.input_count != whole.input_count
+    )
+    ranges, start, whole_start = [], 0, 0
+    for stop, whole_stop in [*stops, (get_stage_layout(layout, stage).size, layout.size)]:
+        ranges.append((slice(start, stop), slice(whole_start, whole_start + stop - start)))
+        start, whole_start = stop, whole_stop
+    return tuple(ranges)
+
+
+@cache
+def _build_filters(size: int) -> tuple[Float32Array, Float32Array]:
+    """Return filters[3, tap], and moments[3, tap] such that moments @ filters.T is the identity.
+
+    The filters are the binomial one, and its derivatives along the columns and along the rows.
+    """
+    taps = np.array([math.comb(size - 1, index) for index in range(size)]) / 2 ** (size - 1)
+    offsets = np.arange(size) - (size - 1) / 2
+
+    def stack_products(even: np.ndarray, odd: np.ndarray) -> Float32Array:
+        pairs = (even, even), (even, odd), (odd, even)
+        return np.array([np.outer(*pair).ravel() for pair in pairs], np.float32)
+
+    derivative = taps * offsets / (taps @ offsets**2)
+    return stack_products(taps, derivative), stack_products(np.ones(size), offsets)
+
+
+def _view_taps(matrix: Matrix, kernel: Kernel, vector: Float32Array) -> Float32Array:
+    """Return a view[tap, input, output] of a whole kernel. PyTorch stores the taps innermost."""
+    if matrix.is_transposed:
+        return vector[matrix.ranges[0]].reshape(matrix.output_count, kernel.input_count, -1).T
+    return vector[matrix.ranges[0]].reshape(-1, kernel.input_count, matrix.output_count)
+
+
+def expand_parameters(layout: ParameterLayout, stage: Stage, vector: Float32Array) -> Float32Array:
+    """Return the whole model's flat vector that computes the same function as that of stage."""
+    if stage is Stage.WHOLE:
+        return vector
+    whole = np.empty(layout.size, np.float32)
+    for span, whole_span in list_shared_ranges(layout, stage):
+        whole[whole_span] = vector[span]
+    for matrix, tied in zip(layout.matrices, get_stage_layout(layout, stage).matrices, strict=True):
+        if (kernel := matrix.kernel) and (count := count_filters(kernel, stage)):
+            weights = tied.get_weight(vector).reshape(count, kernel.input_count, -1)
+            filters = _build_filters(kernel.size)[0][:count]
+            _view_taps(matrix, kernel, whole)[:] = np.einsum("ft,fio->tio", filters, weights)
+    return whole
+
+
+def project_parameters(layout: ParameterLayout, stage: Stage, whole: Float32Array) -> Float32Array:
+    """Return the vector of stage that keeps each kernel's sum, and if it can its first moments.
+
+    This undoes expand_parameters. The sum of a kernel with He initialization has that of a matrix.
+    """
+    if stage is Stage.WHOLE:
+        return whole
+    vector = np.concatenate([whole[span] for _, span in list_shared_ranges(layout, stage)])
+    for matrix, tied in zip(layout.matrices, get_stage_layout(layout, stage).matrices, strict=True):
+        if (kernel := matrix.kernel) and (count := count_filters(kernel, stage)):
+            moments = _build_filters(kernel.size)[1][:count]
+            weights = np.einsum("ft,tio->fio", moments, _view_taps(matrix, kernel, whole))
+            tied.get_weight(vector)[:] = weights.reshape(tied.input_count, -1)
+    return vector
+
+
+def get_state_stage(state: ServerState) -> Stage:
+    """Return the stage of the state's flat vectors."""
+    return Stage(int(get_scalar(state, "stage")))
+
+
+def label_state(state: ServerState, stage: Stage) -> ServerState:
+    """Return state with the scalar that get_state_stage reads. The whole model needs none."""
+    return state if stage is Stage.WHOLE else state | build_scalars(stage=stage)
+
+
+def expand_published_parameters(layout: ParameterLayout, state: ServerState) -> Float32Array:
+    """Return the user's model that is evaluated and exported."""
+    return expand_parameters(layout, get_state_stage(state), get_published_parameters(state))
+
+
+def convert_state(layout: ParameterLayout, state: ServerState, stage: Stage) -> ServerState:
+    """Return state in stage. The models and schedules continue, and the optimizers restart."""
+    if (source := get_state_stage(state)) is stage:
+        return state
+    converted: ServerState = {}
+    for name, tensor in state.items():
+        if name in MODEL_VECTOR_NAMES:
+            whole = expand_parameters(layout, source, tensor)
+            converted[name] = project_parameters(layout, stage, whole)
+        elif name != "stage" and _is_independent_of_stage(name):
+            converted[name] = tensor
+    return label_state(converted, stage)
+
+
+def _is_independent_of_stage(name: str) -> bool:
+    prefix, _, suffix = name.partition("/")
+    return prefix in ("recovery", "whitening") or suffix in ("", "progress")
