@@ -1,0 +1,147 @@
+"""The fleets and faults of the failure benchmark, and the scenario of one run."""
+
+import csv
+import random
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from orbital_rebalancer.experiments.seeds import apply_seed
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.tables import write_table
+
+SCENARIO_PATH = Path(__file__).resolve().parents[2] / "examples" / "orbit.toml"
+MESHES, CHAINS = ("ocean", "water_only"), ("rings", "sparse")
+TILES_PER_SATELLITE = 1000
+HORIZONS_S = {"ocean": 6000, "water_only": 6000, "rings": 30_000, "sparse": 15_000}
+BASELINE_EPOCHS_S = {"ocean": 12.4, "water_only": 12.4, "rings": 6.0, "sparse": 6.4}
+"""The mean length of a plan at the baseline. It converts faults per epoch into faults per hour."""
+SMALL_TARGET_ACCURACY = 0.7
+SMALL_MESH = {
+    "constellation.planes": 10,
+    "constellation.satellites_per_plane": 12,
+    "links.max_range_km": 4500,
+}
+LOSS_TIME_S = 20.0
+PERMANENT_S = 1e9
+NO_FAULTS = "none"
+
+Settings = dict[str, object]
+
+
+class Run(NamedTuple):
+    """Everything that determines a result, besides the command's options."""
+
+    case: str
+    fleet: str
+    seed: int
+
+
+class Case(NamedTuple):
+    """One row of the table. limit and goal bound the geometric mean of the slowdowns."""
+
+    description: str
+    fleets: Sequence[str]
+    limit: float
+    goal: float
+    build_settings: Callable[[Run, Scenario, Path], Settings]
+    """Its arguments are the run, its scenario without faults, and a path for a fault schedule."""
+
+
+def set_faults(**values: object) -> Callable[[Run, Scenario, Path], Settings]:
+    return lambda *_: {f"faults.{key}": value for key, value in values.items()}
+
+
+def compute_random_rate(fleet: str, count_per_epoch: int) -> int:
+    """Return faults.random_per_hour."""
+    return round(3600 * count_per_epoch / BASELINE_EPOCHS_S[fleet])
+
+
+def set_random_faults(count_per_epoch: int) -> Callable[[Run, Scenario, Path], Settings]:
+    return lambda run, *_: {
+        "faults.random_per_hour": compute_random_rate(run.fleet, count_per_epoch),
+        "faults.random_kinds": ["crash", "pause", "partition", "link_drop"],
+    }
+
+
+def count_satellites(scenario: Scenario) -> int:
+    return scenario.constellation.planes * scenario.constellation.satellites_per_plane
+
+
+def sample_satellites(scenario: Scenario, share: float) -> str:
+    """Return the target cell of a seeded sample."""
+    count = count_satellites(scenario)
+    satellites = random.Random(scenario.seed).sample(range(count), round(share * count))
+    return ";".join(f"sat{index}" for index in satellites)
+
+
+def write_lost_third(_: Run, scenario: Scenario, path: Path) -> Settings:
+    row = LOSS_TIME_S, "crash", sample_satellites(scenario, 1 / 3), PERMANENT_S
+    write_table(path, ("time_s", "kind", "target", "duration_s"), [row])
+    return {"faults.schedule": str(path)}
+
+
+CASES = {
+    "contacts_10": Case(
+        "10% of the contacts fail", MESHES, 1.15, 1.05, set_faults(contact_failure_share=0.1)
+    ),
+    "contacts_20": Case(
+        "20% of the contacts fail", MESHES, 1.3, 1.1, set_faults(contact_failure_share=0.2)
+    ),
+    "outages": Case(
+        "15% of the satellites are down", MESHES, 1.4, 1.2, set_faults(satellite_outage_share=0.15)
+    ),
+    "random_3": Case(
+        "Three random faults a baseline epoch", MESHES, 1.7, 1.3, set_random_faults(3)
+    ),
+    "lost_third": Case("A third of the fleet never returns", MESHES, 1.9, 1.5, write_lost_third),
+    "mixed": Case(
+        "1% of the contacts, 35% of the ground passes and 15% of the satellites fail",
+        MESHES,
+        1.6,
+        1.3,
+        set_faults(
+            contact_failure_share=0.01,
+            ground_contact_failure_share=0.35,
+            satellite_outage_share=0.15,
+        ),
+    ),
+    "contacts_5": Case(
+        "5% of the contacts fail", CHAINS, 2.8, 1.5, set_faults(contact_failure_share=0.05)
+    ),
+    "random_1": Case("One random fault a baseline epoch", CHAINS, 3.0, 1.5, set_random_faults(1)),
+}
+
+
+def write_label_counts(scenario: Scenario, path: Path) -> None:
+    """Scale the scenario's table of label counts to its satellites and TILES_PER_SATELLITE."""
+    with Path(scenario.data.label_counts).open(newline="") as file:
+        header, *rows = csv.reader(file)
+    rows = rows[: count_satellites(scenario)]
+    divisor = sum(map(int, rows[0][1:])) // TILES_PER_SATELLITE
+    write_table(
+        path, header, [[row[0], *(int(cell) // divisor for cell in row[1:])] for row in rows]
+    )
+
+
+def build_scenario(
+    run: Run, data_directory: Path, input_directory: Path, is_small: bool, overrides: Sequence[str]
+) -> Scenario:
+    """Write the run's tables into input_directory. overrides are KEY=VALUE, and apply last."""
+    settings: Settings = {
+        "data.source": str(data_directory / "eurosat_rgb.zip"),
+        "training.horizon_s": HORIZONS_S[run.fleet],
+    }
+    if is_small:
+        settings |= SMALL_MESH if run.fleet in MESHES else {}
+        settings["training.target_accuracy"] = SMALL_TARGET_ACCURACY
+    scenario = load_scenario(SCENARIO_PATH, settings, [] if run.fleet == "ocean" else [run.fleet])
+    scenario = apply_seed(scenario, run.seed, vary_start_time=True)
+    settings = {"data.tiles_per_satellite": TILES_PER_SATELLITE}
+    if scenario.data.label_counts:
+        write_label_counts(scenario, path := input_directory / "labels.csv")
+        settings = {"data.label_counts": str(path)}
+    if run.case != NO_FAULTS:
+        settings |= CASES[run.case].build_settings(run, scenario, input_directory / "faults.csv")
+    return apply_overrides(apply_overrides(scenario, settings), overrides)
