@@ -1,5 +1,6 @@
 """A stage computes the function and the gradient of its expansion, with fewer operations."""
 
+import msgspec
 import numpy as np
 import pytest
 import torch
@@ -10,8 +11,12 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.catalog import build_model
+from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.pytorch.model import TorchModel
+from orbital_rebalancer.training.recipes import build_recipe
+from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.stages import (
     convert_state,
     expand_parameters,
@@ -182,3 +187,39 @@ def test_release_keeps_the_models_and_schedules_and_restarts_the_optimizer():
         assert set(tied) - {"stage"} == set(state)
         assert {len(tied[name]) for name in names} == {whole.get_stage_model(stage).layout.size}
         np.testing.assert_allclose(expand_published_parameters(layout, tied), published, atol=1e-7)
+
+
+@pytest.mark.parametrize(
+    ("name", "algorithm", "settings"),
+    [
+        *(("patch_cnn", algorithm, {}) for algorithm in ALGORITHMS),
+        ("patch_cnn", "kfac", {"broadcast_bits": 3.0}),
+        ("varied", "shampoo", {"omits_frozen": True}),
+        ("varied", "local_muon", {"broadcast_bits": 4.0}),
+    ],
+)
+def test_algorithm_trains_through_the_releases_with_growing_tensors(name, algorithm, settings):
+    model, rng = build_named_model(name), np.random.default_rng(0)
+    layout, initial = model.layout, model.draw_parameters(rng)
+    model.frozen_weights = tuple(segment.read(initial) for segment in layout.frozen)
+    recipe = build_recipe(algorithm, Scenario().training, settings)
+    stages = list_stages(apply_overrides(Scenario(), {"training.grow_kernels": True}), layout)
+    state, client_state, sizes, parameters = {"parameters": initial}, {}, [], initial
+    for stage in stages:
+        recipe = msgspec.structs.replace(recipe, stage=stage)
+        for _ in range(3):
+            broadcast = build_broadcast(layout, state, recipe, np.bincount(LABELS)[None])
+            update, _, client_state, _ = compute_update(
+                model, recipe, broadcast, TILES, LABELS, rng, client_state
+            )
+            previous = parameters
+            state, parameters, *_ = apply_update(layout, state, recipe, add_updates([update]))
+        assert not np.array_equal(parameters, previous)
+        for segment in layout.frozen:
+            np.testing.assert_array_equal(segment.read(parameters), segment.read(initial))
+        tied = expand_parameters(
+            layout, Stage.TIED, project_parameters(layout, Stage.TIED, parameters)
+        )
+        assert np.allclose(tied, parameters, atol=1e-6) == (stage is Stage.TIED)
+        sizes.append((len(broadcast), update.value_count))
+    assert (np.diff(sizes, axis=0) > 0).all()

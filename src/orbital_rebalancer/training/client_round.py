@@ -45,13 +45,15 @@ class ClientRound:
     """A decoded broadcast, and all that follows from it alike on every satellite."""
 
     def __init__(self, model: Model, recipe: Recipe, broadcast: ByteArray) -> None:
-        self._model, self._recipe = model, recipe
+        self._model, self._recipe = model.get_stage_model(recipe.stage), recipe
+        self._state_prefix = recipe.algorithm + (f"@{recipe.stage.name}" if recipe.stage else "")
+        """An algorithm's state fits only the stage that it was computed in."""
         self._components = get_components(model.layout, recipe)
         self._received = decode_broadcast(model, recipe, broadcast)
         self._class_mix = self._received.class_mix
         self._class_weights = compute_class_weights(recipe, self._class_mix)
         self._is_built_in = recipe.algorithm in ALGORITHMS
-        self._no_moments = np.zeros(count_moment_values(model.layout, recipe), np.int64)
+        self._no_moments = np.zeros(count_moment_values(self._model.layout, recipe), np.int64)
         self._balances: dict[bytes, tuple[Float32Array, IntArray]] = {}
         """The logit offsets and the encoded tally, by the bytes of a satellite's class counts."""
 
@@ -67,7 +69,7 @@ class ClientRound:
             moments, observe = estimator.moments, estimator.observe
         if recipe.shifts:
             tiles = shift_randomly(model.spec, tiles, rng)
-        state = select_prefix(client_state, recipe.algorithm)
+        state = select_prefix(client_state, self._state_prefix)
         task = LocalTask(
             model=model,
             start_parameters=received.parameters,
@@ -97,7 +99,7 @@ class ClientRound:
         return ClientResult(
             integers.pack_values(),
             integers.compute_checksum(),
-            add_prefix(task.state, recipe.algorithm),
+            add_prefix(task.state, self._state_prefix),
             np.fmin(task.errors, 1),
         )
 

@@ -25,6 +25,7 @@ from orbital_rebalancer.training.model_codec import (
     ModelCodec,
 )
 from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
+from orbital_rebalancer.training.stages import get_stage_layout
 from orbital_rebalancer.training.statistic_codec import StatisticCodec
 from orbital_rebalancer.training.update_codec import (
     StochasticCodec,
@@ -43,7 +44,8 @@ class RoundComponents(NamedTuple):
 
 @lru_cache(maxsize=64)
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
-    algorithm = load_algorithm(recipe.algorithm)
+    """layout is the whole model's. The components have that of recipe.stage."""
+    layout, algorithm = get_stage_layout(layout, recipe.stage), load_algorithm(recipe.algorithm)
     with fork_random_states(b"constructor"):
         client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
     if recipe.algorithm not in ALGORITHMS:
@@ -86,6 +88,7 @@ def decode_broadcast(model: Model, recipe: Recipe, broadcast: ByteArray) -> Broa
     """Return the broadcast with its frozen weights, also if recipe.omits_frozen."""
     received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
     if recipe.omits_frozen:
-        for segment, values in zip(model.layout.frozen, model.frozen_weights, strict=True):
+        segments = get_stage_layout(model.layout, recipe.stage).frozen
+        for segment, values in zip(segments, model.frozen_weights, strict=True):
             segment.write(received.parameters, values)
     return received

@@ -76,7 +76,10 @@ class GridCodec:
         self.matrices = () if bits == FLOAT_BITS else layout.matrices
         self._widths = dict.fromkeys(self.matrices, bits)
         for matrix in [matrix for matrix in self.matrices if matrix.rows_per_tile][:1]:
-            if matrix.input_count * matrix.output_count <= MAX_FIRST_LAYER_SHARE * layout.size:
+            if (
+                matrix.input_count * matrix.output_count
+                <= MAX_FIRST_LAYER_SHARE * layout.whole_size
+            ):
                 self._widths[matrix] = min(bits + FIRST_LAYER_EXTRA_BITS, MAX_GRID_BITS)
         self.float_ranges = [part.ranges[0] for part in layout.vectors + layout.buffers]
         for matrix in layout.matrices:

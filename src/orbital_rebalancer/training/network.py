@@ -83,7 +83,7 @@ class Network:
             }
         )
         self.layout = get_stage_layout(layout, stage)
-        self._stage_models = {stage: self}
+        self._stage_models: dict[Stage, Network] = {}
         self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
@@ -95,6 +95,8 @@ class Network:
         self._allocate_buffers(self._get_capacity(batch_size))
 
     def get_stage_model(self, stage: Stage) -> "Network":
+        if stage is self.layout.stage:
+            return self
         if stage not in self._stage_models:
             self._stage_models[stage] = self._build_network(stage)
         return self._stage_models[stage]
@@ -147,6 +149,8 @@ class Network:
     def release_buffers(self) -> None:
         self._scratch.release()
         self._evaluator = None
+        for model in self._stage_models.values():
+            model.release_buffers()
 
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         if self._capacity != self._get_capacity(self._batch_size):

@@ -1,6 +1,8 @@
 """One federated round as pure functions, for the cluster and for link-free trials alike.
 
 build_broadcast -> compute_update on each satellite -> packing.add_updates -> apply_update
+
+A layout is always that of the whole model. A state may be in any stage.
 """
 
 import math
@@ -33,12 +35,16 @@ from orbital_rebalancer.training.recovery import get_backoff, supervise_round
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
     ServerState,
-    get_published_parameters,
     get_scalar,
     select_prefix,
     select_task_state,
 )
 from orbital_rebalancer.training.server_step import take_server_step
+from orbital_rebalancer.training.stages import (
+    convert_state,
+    expand_published_parameters,
+    label_state,
+)
 from orbital_rebalancer.training.statistic_codec import StatisticCodec
 from orbital_rebalancer.training.tally import (
     count_tally_values,
@@ -70,7 +76,7 @@ __all__ = [
 class RoundResult(NamedTuple):
     state: ServerState
     parameters: Float32Array
-    """The published model."""
+    """The published model, expanded to the whole model's flat vector."""
     loss: float
     """The mean training loss of the round's samples."""
     is_recovery: bool
@@ -81,11 +87,13 @@ def build_broadcast(
 ) -> ByteArray:
     """Return the bytes that every participant needs. sample_counts[N, C] is the round's plan."""
     components = get_components(layout, recipe)
+    source_hash = xxh3_64_intdigest(state["parameters"].data)
+    state = convert_state(layout, state, recipe.stage)
     schedule = compute_schedule(state, recipe, sample_counts.sum(axis=0))
     rate_factor = 1.0 if components.server.is_normalized else schedule.rate_factor
     class_mix = sample_counts.sum(axis=0) / max(sample_counts.sum(), 1)
     broadcast = Broadcast(
-        source_hash=xxh3_64_intdigest(state["parameters"].data),
+        source_hash=source_hash,
         rate_factor=get_backoff(state) * rate_factor,
         needs_moments=needs_moments(select_prefix(state, "whitening")),
         class_counts=sample_counts.sum(axis=0),
@@ -126,8 +134,8 @@ def _get_server_vectors(server: ServerOptimizer, state: ServerState) -> Tensors:
 
 def count_exact_values(layout: ParameterLayout, recipe: Recipe) -> int:
     """Return the length of PackedUpdate.exact."""
-    codec = get_components(layout, recipe).update_codec
-    return codec.exact_count + count_tally_values(layout, recipe)
+    client, _, codec, _, _ = get_components(layout, recipe)
+    return codec.exact_count + count_tally_values(client.layout, recipe)
 
 
 def apply_update(
@@ -135,8 +143,9 @@ def apply_update(
 ) -> RoundResult:
     """Take the server's step. The result depends only on the arguments, which are not modified."""
     checksum = np.array([compute_checksum(update_sum)], np.uint64)
-    update_sum, tally = split_tally(layout, recipe, update_sum)
-    components = get_components(layout, recipe)
+    components, state = get_components(layout, recipe), convert_state(layout, state, recipe.stage)
+    client = components.client
+    update_sum, tally = split_tally(client.layout, recipe, update_sum)
     codec, step_key = components.update_codec, f"{recipe.algorithm}/step_count"
     mean, peaks = codec.decode(update_sum)
     ranges = _get_ranges(codec, state, recipe)
@@ -150,7 +159,7 @@ def apply_update(
         next_state[f"{recipe.algorithm}/ranges"] = codec.predict_ranges(
             ranges, peaks, recipe.range_headroom, step_count
         )
-    for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
+    for name in get_factor_shapes(client.layout, client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
     failure = _describe_failed_step(components, recipe, next_state)
     is_recovery = False
@@ -163,7 +172,9 @@ def apply_update(
             "training.server_learning_rate or training.learning_rate"
         )
     next_state["checksum_sum"] = state.get("checksum_sum", 0) + checksum  # for the checker
-    return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
+    next_state = label_state(next_state, recipe.stage)
+    parameters = expand_published_parameters(layout, next_state)
+    return RoundResult(next_state, parameters, mean.loss, is_recovery)
 
 
 def _describe_failed_step(components: RoundComponents, recipe: Recipe, state: ServerState) -> str:
