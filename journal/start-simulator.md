@@ -75,3 +75,10 @@ A second run of the 10,000 seeds, on later code, failed seed 8008031. A reopenin
 Another host logged a later horizon between them, so host 0 was refused after it had appended. No result was wrong. The
 `Continuation` now holds the limits, so a command takes effect with one append or not at all. Retrying the second append would
 not have sufficed: the other host's horizon was higher, and a horizon cannot be lowered.
+
+## Two equal reopenings
+
+The next run failed seed 8003909. The user extended a job, restored host 0 from a backup, deleted the log's record, and repeated the
+same extension. Both histories then had the same `Continuation`, so a host whose position was that entry appeared to agree with the new
+log. Only its history file showed a later entry, and that evidence is a mere count, which the new log soon exceeds. Teaching the simulated
+user to read the history would have passed the seed, and left that hole. A `Continuation` now has the random id of its author.

@@ -42,9 +42,10 @@ def test_real_job_passes_the_checker(index):
     assert result.coverage["examined_events"] > 0
 
 
-def test_limits_of_another_host_cannot_split_a_reopening():
-    """The seed needs the product's built-in scenario, which conftest.py replaces."""
-    command = [sys.executable, "-m", "orbital_rebalancer.simulation", "--seeds", "8008031"]
+@pytest.mark.parametrize("seed", ["8008031", "8003909"], ids=["concurrent", "repeated"])
+def test_reopening_is_one_unique_entry(seed):
+    """The seeds need the product's built-in scenario, which conftest.py replaces."""
+    command = [sys.executable, "-m", "orbital_rebalancer.simulation", "--seeds", seed]
     process = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert "1 of 1 seeds passed" in process.stdout, process.stdout + process.stderr
 

@@ -309,6 +309,8 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     """False if the job is reopened only to copy model files, so that no epoch follows."""
     limits: StoppingLimits | None = None
     """If set, they replace the earlier ones. No other host can then append between the two."""
+    leader_id: str = ""
+    """Random, so that two copies of a finished log differ from their first new entry on."""
 
 
 ChainRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery

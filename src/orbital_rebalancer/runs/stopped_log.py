@@ -312,6 +312,8 @@ class StoppedLog:
                     resolver.add_entry(decode_entry(entry.payload))
                 linked = replace(record, previous_hash=resolver.head_hash)
             leader_id = f"{self.deployment.host_index}-{secrets.token_hex(8)}"
+            if isinstance(linked, Continuation):
+                linked = replace(linked, leader_id=leader_id)
             if log.get_length() != index or not (
                 term := log.acquire_term(expected_term, leader_id)
             ):
