@@ -33,6 +33,8 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
 
     Tiles without a receipt are not handed off, and a later report names the other lost tiles.
     """
+    if len(encode(reports)) <= byte_count:
+        return reports
     limit = max(
         (
             len(rows)

@@ -9,6 +9,7 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +21,9 @@ MAX_FRAME_BYTES = 2**29
 MAX_QUEUE_BYTES = 2**30
 """A connection whose peer leaves more than this unread fails."""
 MAX_COPIED_FRAME_BYTES = 2**19
-"""Copying a larger frame behind its length takes longer than a second write."""
+"""Copying a larger frame behind the bytes before it takes longer than a second write."""
+READ_BYTES = 2**16
+"""One read takes several small frames. It exceeds a TLS record, so it leaves none half read."""
 MAX_PENDING_HANDSHAKE_COUNT = 128
 """Beyond this, the oldest accepted connection that has not sent its token is closed."""
 
@@ -83,10 +86,10 @@ class Connection:
         self._poller = poller
         self._on_frame = on_frame
         self._on_close = on_close
+        self._queued: list[bytes] = []
+        """What the next flush moves to _outgoing, from where it may be written."""
         self._outgoing: deque[memoryview] = deque()
         self.unsent_byte_count = 0
-        self._flushed_count = 0
-        """How many of _outgoing may be written."""
         self._is_established = False
         self.is_connecting = True
         self.is_closed = False
@@ -95,7 +98,8 @@ class Connection:
             self._address: Address | None = endpoint
             self._socket = create_client_socket(endpoint, security.link_timeout_s)
             self._context, self.expected_token = security.client_context, b""
-            self._queue_bytes(security.token)
+            self._queued.append(security.token)
+            self.unsent_byte_count = len(security.token)
         else:
             self._address, self._socket = None, endpoint
             self._context, self.expected_token = security.server_context, security.token
@@ -146,18 +150,36 @@ class Connection:
 
     def _read_frames(self) -> None:
         while self._is_established:
-            if self._incoming_count == len(self._incoming):
-                self._consume_incoming()
-                continue
+            is_large = len(self._incoming) - self._incoming_count >= READ_BYTES
             try:
-                count = self._socket.recv_into(memoryview(self._incoming)[self._incoming_count :])
+                if is_large:
+                    data = b""
+                    count = self._socket.recv_into(
+                        memoryview(self._incoming)[self._incoming_count :]
+                    )
+                    self._incoming_count += count
+                else:
+                    count = len(data := self._socket.recv(READ_BYTES))
             except _WOULD_BLOCK:
                 return
             except OSError:
                 count = 0
-            self._incoming_count += count
             if count == 0:
                 self.abort()
+                return
+            self._add_incoming(memoryview(data))
+            if not is_large and count < READ_BYTES:
+                return  # the poller calls again if more has arrived
+
+    def _add_incoming(self, data: memoryview) -> None:
+        while self._is_established:
+            first, missing_count = self._incoming_count, len(self._incoming) - self._incoming_count
+            if len(data) < missing_count:
+                self._incoming_count += len(data)
+                self._incoming[first : self._incoming_count] = data
+                return
+            self._incoming[first:], data = data[:missing_count], data[missing_count:]
+            self._consume_incoming()
 
     def _consume_incoming(self) -> None:
         """Handle a complete token, length or frame."""
@@ -183,10 +205,6 @@ class Connection:
             except msgspec.DecodeError:
                 self.abort()
 
-    def _queue_bytes(self, data: bytes) -> None:
-        self._outgoing.append(memoryview(data))
-        self.unsent_byte_count += len(data)
-
     def get_segment_bytes(self) -> int:
         """Return the maximum TCP segment size, or 0 unless the connection is established."""
         if not self._is_established:
@@ -199,11 +217,8 @@ class Connection:
             raise ValueError(f"a message has {len(frame)} bytes; the limit is {MAX_FRAME_BYTES}")
         if self.is_closed:
             return
-        if len(frame) <= MAX_COPIED_FRAME_BYTES:
-            self._queue_bytes(_LENGTH.pack(len(frame)) + frame)
-        else:
-            self._queue_bytes(_LENGTH.pack(len(frame)))
-            self._queue_bytes(frame)
+        self._queued += _LENGTH.pack(len(frame)), frame
+        self.unsent_byte_count += _LENGTH.size + len(frame)
 
     def send_frame(self, frame: bytes) -> None:
         """Queue frame and flush."""
@@ -212,7 +227,9 @@ class Connection:
 
     def flush(self) -> None:
         """Write the queued frames, now or when the socket takes them."""
-        self._flushed_count = len(self._outgoing)
+        queued, self._queued = self._queued, []
+        for is_large, parts in groupby(queued, lambda part: len(part) > MAX_COPIED_FRAME_BYTES):
+            self._outgoing += map(memoryview, parts if is_large else [b"".join(parts)])
         if self._is_established:
             self._write_frames()
         if self.unsent_byte_count > MAX_QUEUE_BYTES:
@@ -220,14 +237,13 @@ class Connection:
 
     def _write_frames(self) -> None:
         try:
-            while self._flushed_count:
+            while self._outgoing:
                 count = self._socket.send(self._outgoing[0])
                 self.unsent_byte_count -= count
                 if count < len(self._outgoing[0]):
                     self._outgoing[0] = self._outgoing[0][count:]
                 else:
                     self._outgoing.popleft()
-                    self._flushed_count -= 1
         except _WOULD_BLOCK:
             self._poller.add_writer(self._descriptor, self._write_frames)
         except OSError:
@@ -240,7 +256,7 @@ class Connection:
     def close(self) -> None:
         """Close after the flushed frames, or at once if connecting, without calling on_close."""
         self.is_closed = True
-        if not (self._is_established and self._flushed_count):
+        if not (self._is_established and self._outgoing):
             self.abort()
 
     def _remove_callbacks(self) -> None:
@@ -250,7 +266,7 @@ class Connection:
     def _stop_io(self) -> None:
         self._remove_callbacks()
         self._outgoing.clear()
-        self.unsent_byte_count = self._flushed_count = 0
+        self._queued, self.unsent_byte_count = [], 0
         self.is_connecting = self._is_established = False
 
     def _abort_later(self) -> None:

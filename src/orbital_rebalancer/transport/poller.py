@@ -43,7 +43,8 @@ class EpollPoller:
         self._set_callback(descriptor, select.EPOLLIN, None)
 
     def remove_writer(self, descriptor: int) -> None:
-        self._set_callback(descriptor, select.EPOLLOUT, None)
+        if (descriptor, select.EPOLLOUT) in self._callbacks:
+            self._set_callback(descriptor, select.EPOLLOUT, None)
 
     def _set_callback(
         self, descriptor: int, event: int, callback: Callable[[], object] | None
