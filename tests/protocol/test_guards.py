@@ -11,6 +11,7 @@ from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import Lookahead
 from orbital_rebalancer.protocol.messages import Conflict, PlanMessage, ReportMessage
 from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.records.arrays import HOP
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, Sent, Trained
 from orbital_rebalancer.records.log import Finish
@@ -79,7 +80,7 @@ def test_partial_sums_that_share_a_satellite_do_not_merge(cluster):
 
 def test_satellite_refuses_a_plan_whose_outbound_link_is_closed(cluster):
     def replace_contacts(message):
-        message.parts.hops["contact"] += 1
+        np.frombuffer(message.parts.hops, HOP)["contact"] += 1
         return message
 
     rewrite_messages(cluster, PlanMessage, replace_contacts)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.protocol.lookahead import Lookahead
 from orbital_rebalancer.protocol.messages import PlanMessage
+from orbital_rebalancer.protocol.plan_parts import NODE_ROW
 from orbital_rebalancer.protocol.tile_relay import TileRelay
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
@@ -150,7 +151,8 @@ def test_reservation_is_refused_for_its_energy_after_the_deadline(tmp_path, sate
 
     def lower_level(_, message):
         if isinstance(message, PlanMessage):
-            nodes = message.parts.nodes  # 0.25 Wh pays for the epoch itself
+            nodes = np.frombuffer(message.parts.nodes, NODE_ROW)
+            # 0.25 Wh pays for the epoch itself.
             nodes["level_wh"][nodes["satellite"] == satellite] = floor_wh + 0.25
         return message
 

@@ -5,8 +5,14 @@ import pytest
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.lookahead import prepare_epoch
 from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Tag
-from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops, slice_parts
-from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
+from orbital_rebalancer.protocol.plan_parts import (
+    NODE_ROW,
+    build_parts,
+    forward_plan,
+    list_hops,
+    read_first_part,
+)
+from orbital_rebalancer.records.arrays import DISPATCH, FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.simulation.jobs import JOB_OVERRIDES, build_custom_job
 
@@ -30,7 +36,7 @@ def deliver_parts(parts, parameters, broadcast_hops, position):
     for send in forward_plan(TAG, HEADER, parts, parameters, broadcast_hops, position):
         message = MESSAGE_DECODER.decode(encode(send.message))
         yield send.target, message
-        hops = list_hops(slice_parts(message.parts, 0, 1).hops)
+        hops = read_first_part(message.parts).hops
         outbound = [
             hop for hop in hops if (hop.kind, hop.source) == (HopKind.BROADCAST, send.target)
         ]
@@ -53,18 +59,18 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
     owners = committed.ownership.owners.repeat(np.diff(committed.ownership.bounds))
     senders = schedule.transfers["source"][plan.shipments["transfer"]]
     for satellite, message in messages:
-        part = slice_parts(message.parts, 0, 1)
-        assert sorted(message.parts.nodes["satellite"]) == sorted(list_subtree(satellite))
+        part, nodes = read_first_part(message.parts), np.frombuffer(message.parts.nodes, NODE_ROW)
+        assert sorted(nodes["satellite"]) == sorted(list_subtree(satellite))
         assert (message.first_piece is not None) == broadcast_hops[satellite].has_model
-        assert list_hops(part.hops) == [h for h in hops if satellite in (h.source, h.target)]
+        assert part.hops == [h for h in hops if satellite in (h.source, h.target)]
         assert [
             (transfer, first / FRAGMENT_COUNT, stop / FRAGMENT_COUNT)
-            for transfer, _, first, stop in part.dispatches.tolist()
+            for transfer, _, first, stop in np.frombuffer(part.dispatches, DISPATCH).tolist()
         ] == plan.shipments[senders == satellite].tolist()
         inbound_ids = schedule.spans["transfer_id"][schedule.transfers["target"] == satellite]
-        assert part.receipt_requests["transfer_id"].tolist() == inbound_ids.tolist()
-        assert part.sample_counts[0].tolist() == schedule.sample_counts[satellite].tolist()
-        assert part.nodes["level_wh"][0] == committed.levels_wh[satellite]
+        assert [request[0] for request in part.receipt_requests] == inbound_ids.tolist()
+        assert part.sample_counts == schedule.sample_counts[satellite].tolist()
+        assert part.level_wh == committed.levels_wh[satellite]
         tile_ids = [tile_id for row in part.owned for tile_id in range(*row)]
         assert tile_ids == np.flatnonzero(owners == satellite).tolist()
 

@@ -24,7 +24,7 @@ from orbital_rebalancer.protocol import (
 )
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.protocol.retention import select_unreleased
-from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
+from orbital_rebalancer.records.arrays import DISPATCH, FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import Appended, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
@@ -119,9 +119,9 @@ def delete_before_commit(patch, base_epoch_offset=0):
         if execution is not None:
             shipped = merge_ranges(
                 (first // FRAGMENT_COUNT, stop // FRAGMENT_COUNT)
-                for *_, first, stop in plan.parts.dispatches.tolist()
+                for *_, first, stop in np.frombuffer(plan.parts.dispatches, DISPATCH).tolist()
             )
-            kept = subtract_ranges(execution.owned, shipped)
+            kept = subtract_ranges(execution.tiles.owned, shipped)
             yield effects.ReconcileStore(kept, plan.tag.epoch + base_epoch_offset)
         return execution
 

@@ -1,5 +1,7 @@
 """Executes a satellite's effects. The real process and the simulator both use it."""
 
+from collections.abc import Callable
+from operator import attrgetter
 from typing import Any, Protocol
 
 import msgspec
@@ -29,6 +31,7 @@ from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent
 from orbital_rebalancer.records.store import Gauge
+from orbital_rebalancer.records.tensor_files import NamedTensors
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -212,54 +215,34 @@ class SatelliteExecutor:
 
     def execute_effect(self, effect: effects.Effect) -> Any:
         """Carry out one effect and return its result."""
-        environment, store = self._environment, self._store
-        is_admitted = environment.admit_effect(effect)
-        match effect:
-            case effects.Send():
-                self._send_message(effect, is_admitted)
-            case effects.SendCall():
-                self._call_tags[effect.endpoint] = effect.message.tag
-                environment.send_frame(effect.endpoint, encode(effect.message))
-            case effects.ReadGauge():
-                return environment.read_gauge()
-            case effects.AdvanceTime():
-                return is_admitted
-            case effects.SaveAccount() | effects.StageTiles() | effects.SyncTiles() if (
-                not is_admitted
-            ):
-                return False
-            case effects.Record():
-                environment.record_event(effect.event)
-            case effects.ReadTiles():
-                return store.read_tiles(effect.ranges)
-            case effects.VerifyDisk():
-                store.verify_disk()
-            case effects.GetHeldRanges():
-                return store.held
-            case effects.LoadClientState():
-                return load_client_state(store.disk, effect.model_version, store.record_damage)
-            case effects.Train():
-                pass  # The caller of start_training computes the result.
-            case effects.SaveAccount():
-                if is_saved := store.save_account(effect.account):
-                    values = (getattr(effect.account, name) for name in Gauge._fields)
-                    environment.write_gauge(Gauge(*values))
-                return is_saved
-            case effects.ReconcileStore():
-                store.reconcile_ownership(effect.owned, effect.base_epoch, effect.expected)
-            case effects.StageTiles():
-                return store.stage_tiles(
-                    effect.epoch, effect.first_id, effect.records, effect.max_tile_count
-                )
-            case effects.SyncTiles():
-                store.sync_tiles(effect.buffer)
-            case effects.GetTransferBuffer():
-                return store.transfer_buffer
-            case effects.Notify():
-                environment.send_notification(effect.notification)
-            case _:
-                raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
-        return None
+        is_admitted = self._environment.admit_effect(effect)
+        if (execute := _EFFECT_HANDLERS.get(type(effect))) is None:
+            raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
+        return execute(self, effect, is_admitted)
+
+    def _send_call(self, call: effects.SendCall, _: bool) -> None:
+        self._call_tags[call.endpoint] = call.message.tag
+        self._environment.send_frame(call.endpoint, encode(call.message))
+
+    def _save_account(self, effect: effects.SaveAccount, is_admitted: bool) -> bool:
+        if is_saved := is_admitted and self._store.save_account(effect.account):
+            self._environment.write_gauge(Gauge._make(_get_gauge_fields(effect.account)))
+        return is_saved
+
+    def _stage_tiles(self, effect: effects.StageTiles, is_admitted: bool) -> bool:
+        return is_admitted and self._store.stage_tiles(
+            effect.epoch, effect.first_id, effect.records, effect.max_tile_count
+        )
+
+    def _sync_tiles(self, effect: effects.SyncTiles, is_admitted: bool) -> None:
+        if is_admitted:
+            self._store.sync_tiles(effect.buffer)
+
+    def _reconcile_store(self, effect: effects.ReconcileStore, _: bool) -> None:
+        self._store.reconcile_ownership(effect.owned, effect.base_epoch, effect.expected)
+
+    def _load_client_state(self, effect: effects.LoadClientState, _: bool) -> NamedTensors:
+        return load_client_state(self._store.disk, effect.model_version, self._store.record_damage)
 
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
         endpoint, message = send.target, send.message
@@ -272,3 +255,27 @@ class SatelliteExecutor:
             execute_send(self._environment, endpoint, send, is_admitted)
         if self._has_barrier and isinstance(message, ReportMessage):
             self._environment.send_notification(TickDone(message.tag, self._satellite))
+
+
+_get_gauge_fields = attrgetter(*Gauge._fields)
+_EFFECT_HANDLERS: dict[type, Callable[[SatelliteExecutor, Any, bool], Any]] = {
+    effects.Send: SatelliteExecutor._send_message,
+    effects.SendCall: SatelliteExecutor._send_call,
+    effects.SaveAccount: SatelliteExecutor._save_account,
+    effects.StageTiles: SatelliteExecutor._stage_tiles,
+    effects.SyncTiles: SatelliteExecutor._sync_tiles,
+    effects.ReconcileStore: SatelliteExecutor._reconcile_store,
+    effects.LoadClientState: SatelliteExecutor._load_client_state,
+    effects.AdvanceTime: lambda self, effect, is_admitted: is_admitted,
+    effects.Train: lambda *_: None,  # The caller of start_training computes the result.
+    effects.ReadGauge: lambda self, *_: self._environment.read_gauge(),
+    effects.Record: lambda self, effect, _: self._environment.record_event(effect.event),
+    effects.Notify: lambda self, effect, _: self._environment.send_notification(
+        effect.notification
+    ),
+    effects.ReadTiles: lambda self, effect, _: self._store.read_tiles(effect.ranges),
+    effects.VerifyDisk: lambda self, *_: self._store.verify_disk(),
+    effects.GetHeldRanges: lambda self, *_: self._store.held,
+    effects.GetTransferBuffer: lambda self, *_: self._store.transfer_buffer,
+}
+"""By type. The last argument is whether the scheduled faults admit the effect."""

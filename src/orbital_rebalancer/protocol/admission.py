@@ -214,13 +214,14 @@ def admit_loads(
     )
 
 
-def add_reservation(account: Account, reservation: Reservation, header: PlanHeader) -> Account:
-    """Return account with the part of reservation after the deadline, and without ended ones."""
+def update_reservations(account: Account, added: list[Reservation], header: PlanHeader) -> Account:
+    """Return account with the parts of added after the deadline, and without ended reservations."""
     reservations = [
         earlier
         for earlier in account.reservations
-        if earlier.epoch < reservation.epoch and earlier.hops["end_s"].max() > header.start_s
+        if earlier.epoch < account.epoch and earlier.hops["end_s"].max() > header.start_s
     ]
-    if len(hops := reservation.hops[reservation.hops["end_s"] > header.deadline_s]):
-        reservations.append(msgspec.structs.replace(reservation, hops=hops))
+    for reservation in added:
+        if len(hops := reservation.hops[reservation.hops["end_s"] > header.deadline_s]):
+            reservations.append(msgspec.structs.replace(reservation, hops=hops))
     return msgspec.structs.replace(account, reservations=reservations)

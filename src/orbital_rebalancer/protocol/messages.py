@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission, MissedHop
@@ -79,19 +79,21 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The parts of a subtree's satellites, in preorder.
+    """The parts of a subtree's satellites, as packed rows in preorder. See plan_parts.py.
 
-    Satellite i has the rows offsets[i] - offsets[0] to offsets[i + 1] - offsets[0] of hops, owned,
-    dispatches and receipt_requests (one column of offsets each).
+    Each row of nodes ends with the byte offsets of the satellite's rows in the last four tables.
+    They count from the start of the whole plan, so a relay only slices the tables.
     """
 
-    nodes: RecordArray
-    sample_counts: RecordArray
-    offsets: RecordArray
-    hops: RecordArray
-    owned: RecordArray
-    dispatches: RecordArray
-    receipt_requests: RecordArray
+    sample_count_format: str
+    owned_format: str
+    """The struct formats of a row of sample_counts and of owned."""
+    nodes: bytearray
+    sample_counts: bytearray
+    hops: bytearray
+    owned: bytearray
+    dispatches: bytearray
+    receipt_requests: bytearray
 
 
 class PlanMessage(LinkMessage, frozen=True):

@@ -1,5 +1,6 @@
 """Splitting a plan so that each subtree of the BROADCAST forest receives only its own parts."""
 
+import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -20,6 +21,12 @@ from orbital_rebalancer.protocol.retention import list_kept_ranges
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
+
+NODE_ROW = np.dtype([*PLAN_NODE.descr, ("offsets", "<u4", 4)])
+"""A row of PlanParts.nodes."""
+_NODE = struct.Struct("<2i?3d4I")
+_HOP = struct.Struct("<B?4i3d")
+_RECEIPT_REQUEST = struct.Struct("<3q")
 
 
 class Hop(NamedTuple):
@@ -45,6 +52,22 @@ class Hop(NamedTuple):
         end_s = self.start_s + stop_share * duration_s if stop_share < 1 else self.end_s
         bits = (min(stop_share, 1) - first_share) * self.bits
         return self.start_s + first_share * duration_s, end_s, bits
+
+
+class Part(NamedTuple):
+    """One satellite's part of a plan."""
+
+    satellite: int
+    is_collected: bool
+    level_wh: float
+    training: tuple[float, float] | None
+    sample_counts: list[int]
+    hops: list[Hop]
+    owned: list[tuple[int, ...]]
+    """See retention.list_kept_ranges."""
+    dispatches: bytearray
+    """DISPATCH rows."""
+    receipt_requests: list[tuple[int, int, int]]
 
 
 def list_hops(hops: RecordArray) -> list[Hop]:
@@ -79,9 +102,31 @@ def _group_rows(
     return rows.take(positions.argsort(kind="stable")[: counts.sum()]), counts
 
 
-def _narrow_integers(values: IntArray) -> RecordArray:
-    """Return values, which are not negative, in the smallest unsigned type."""
-    return values.astype(np.min_scalar_type(values.max(initial=0)))
+def _narrow_integers(rows: IntArray) -> tuple[RecordArray, str]:
+    """Return rows, which are not negative, in the smallest unsigned type, and a row's format."""
+    dtype = np.min_scalar_type(rows.max(initial=0)).newbyteorder("<")
+    return rows.astype(dtype), f"<{rows.shape[1]}{'BHIQ'[dtype.itemsize.bit_length() - 1]}"
+
+
+def pack_parts(
+    nodes: RecordArray,
+    sample_counts: IntArray,
+    row_counts: IntArray,
+    hops: RecordArray,
+    owned: IntArray,
+    dispatches: RecordArray,
+    receipt_requests: RecordArray,
+) -> PlanParts:
+    """nodes has PLAN_NODE rows. row_counts[node] has its rows in each of the last four tables."""
+    counts, count_format = _narrow_integers(sample_counts)
+    ranges, owned_format = _narrow_integers(owned)
+    row_bytes = hops.itemsize, struct.calcsize(owned_format)
+    byte_counts = row_counts * (*row_bytes, dispatches.itemsize, receipt_requests.itemsize)
+    rows = np.zeros(len(nodes), NODE_ROW)
+    rows[list(PLAN_NODE.names or ())] = nodes
+    rows["offsets"] = byte_counts.cumsum(axis=0) - byte_counts
+    tables = rows, counts, hops, ranges, dispatches, receipt_requests
+    return PlanParts(count_format, owned_format, *(bytearray(table.tobytes()) for table in tables))
 
 
 def build_parts(
@@ -121,27 +166,53 @@ def build_parts(
     )
     range_firsts = range_counts.cumsum() - range_counts
     owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]
-    offsets = np.zeros((node_count + 1, 4), np.int64)
-    offsets[1:] = np.column_stack(
+    row_counts = np.column_stack(
         (hop_counts, range_counts[satellites], dispatch_counts, request_counts)
     )
-    tables = schedule.sample_counts[satellites], offsets.cumsum(axis=0), owned
-    sample_counts, offsets, owned = map(_narrow_integers, tables)
-    return PlanParts(nodes, sample_counts, offsets, end_hops, owned, dispatches, requests)
+    sample_counts = schedule.sample_counts[satellites]
+    return pack_parts(nodes, sample_counts, row_counts, end_hops, owned, dispatches, requests)
 
 
 def slice_parts(parts: PlanParts, first: int, stop: int) -> PlanParts:
     """Return the parts at the preorder positions [first, stop)."""
-    base = parts.offsets[0]
-    lows, highs = (parts.offsets[first] - base).tolist(), (parts.offsets[stop] - base).tolist()
+    nodes, size = parts.nodes, _NODE.size
+    *_, hop_base, owned_base, dispatch_base, request_base = _NODE.unpack_from(nodes)
+    *_, hop_first, owned_first, dispatch_first, request_first = _NODE.unpack_from(
+        nodes, first * size
+    )
+    hop_stop = owned_stop = dispatch_stop = request_stop = 2**32
+    if stop * size < len(nodes):
+        *_, hop_stop, owned_stop, dispatch_stop, request_stop = _NODE.unpack_from(
+            nodes, stop * size
+        )
+    count_bytes = len(parts.sample_counts) * size // len(nodes)
     return PlanParts(
-        parts.nodes[first:stop],
-        parts.sample_counts[first:stop],
-        parts.offsets[first : stop + 1],
-        parts.hops[lows[0] : highs[0]],
-        parts.owned[lows[1] : highs[1]],
-        parts.dispatches[lows[2] : highs[2]],
-        parts.receipt_requests[lows[3] : highs[3]],
+        parts.sample_count_format,
+        parts.owned_format,
+        nodes[first * size : stop * size],
+        parts.sample_counts[first * count_bytes : stop * count_bytes],
+        parts.hops[hop_first - hop_base : hop_stop - hop_base],
+        parts.owned[owned_first - owned_base : owned_stop - owned_base],
+        parts.dispatches[dispatch_first - dispatch_base : dispatch_stop - dispatch_base],
+        parts.receipt_requests[request_first - request_base : request_stop - request_base],
+    )
+
+
+def read_first_part(parts: PlanParts) -> Part:
+    """Return the part of the subtree's root."""
+    if len(parts.nodes) > _NODE.size:
+        parts = slice_parts(parts, 0, 1)
+    satellite, _, is_collected, level_wh, start_s, end_s, *_ = _NODE.unpack(parts.nodes)
+    return Part(
+        satellite,
+        is_collected,
+        level_wh,
+        (start_s, end_s) if end_s > start_s else None,
+        list(struct.unpack(parts.sample_count_format, parts.sample_counts)),
+        list(map(Hop._make, _HOP.iter_unpack(parts.hops))),
+        list(struct.iter_unpack(parts.owned_format, parts.owned)),
+        parts.dispatches,
+        list(_RECEIPT_REQUEST.iter_unpack(parts.receipt_requests)),
     )
 
 
@@ -155,8 +226,8 @@ def forward_plan(
 ) -> Iterator[Send]:
     """Send each subtree, from position on, over the hop in broadcast_hops to its root."""
     hop_to = {hop.target: hop for hop in broadcast_hops}
-    while position < len(parts.nodes):
-        child, subtree_size, *_ = parts.nodes[position].item()
+    while position * _NODE.size < len(parts.nodes):
+        child, subtree_size, *_ = _NODE.unpack_from(parts.nodes, position * _NODE.size)
         hop = hop_to[child]
         subtree = slice_parts(parts, position, position + subtree_size)
         piece = first_piece if hop.has_model else None

@@ -6,7 +6,7 @@ owner has since reported it intact. Its row stays until its holder has executed 
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -175,29 +175,28 @@ def list_kept_ranges(
     return rows[rows[:, 3].argsort(kind="stable"), :3], row_counts
 
 
-def select_ranges(rows: IntArray, status: int) -> Ranges:
+def select_ranges(rows: Iterable[Sequence[int]], status: int) -> Ranges:
     """Return the ranges that have status in one satellite's rows of PlanParts.owned."""
     return merge_ranges(
         (first, stop)
-        for first, stop, *rest in rows.tolist()
+        for first, stop, *rest in rows
         if (rest or [OWNED])[0] % STATUS_COUNT == status
     )
 
 
-def select_stale_releases(rows: IntArray, stale_tiles: dict[int, Ranges]) -> Ranges:
+def select_stale_releases(rows: Sequence[Sequence[int]], stale_tiles: dict[int, Ranges]) -> Ranges:
     """Return the released tiles in rows whose report epoch is not after their key in stale_tiles.
 
     rows are one satellite's rows of PlanParts.owned. The result does not depend on earlier plans,
     which may belong to another fork.
     """
-    if rows.shape[1] == 2:
-        return []
-    report_epochs = rows[:, 2] // STATUS_COUNT
+    released = [row for row in rows if len(row) > 2]
     return merge_ranges(
         bounds
         for epoch, tiles in stale_tiles.items()
         for bounds in intersect_ranges(
-            tiles, select_ranges(rows[report_epochs.astype(np.int64) <= epoch], RELEASED)
+            tiles,
+            select_ranges((row for row in released if row[2] // STATUS_COUNT <= epoch), RELEASED),
         )
     )
 

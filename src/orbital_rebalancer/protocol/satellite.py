@@ -4,12 +4,13 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
     clip_ranges,
@@ -20,13 +21,13 @@ from orbital_rebalancer.base.ranges import (
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import (
     Load,
-    add_reservation,
     admit_actions,
     admit_loads,
     apply_gauge,
     find_rival,
     get_start_level_wh,
     note_refusal,
+    update_reservations,
 )
 from orbital_rebalancer.protocol.allowance import admit_allowance_load, compute_unused_allowance_wh
 from orbital_rebalancer.protocol.effects import (
@@ -60,7 +61,7 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.protocol.model_stream import ModelRelay
-from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
+from orbital_rebalancer.protocol.plan_parts import Hop, Part, forward_plan, read_first_part
 from orbital_rebalancer.protocol.retention import (
     OWNED,
     RECLAIMABLE,
@@ -74,7 +75,7 @@ from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
 from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_end
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import DISPATCH, HOP, HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
@@ -83,6 +84,9 @@ from orbital_rebalancer.training.model import Model
 
 SHORTFALL_DIGITS = 9
 """A smaller difference between a plan's level and the satellite's own is a rounding error."""
+
+_IDLE_TILE_RELAY = TileRelay(RelayScope(0, Tag(0, 0, 0), 0, 0, 0, 0, 0), [], [], TransferBuffer())
+"""Serves every plan without tiles. It has no stream, so no call changes it."""
 
 
 @dataclass(frozen=True)
@@ -121,26 +125,44 @@ class EpochResult:
     refusals: dict[int, Admission] = field(default_factory=dict)
 
 
-@dataclass
+class ListedTiles(NamedTuple):
+    """The ranges of each status in rows, which most plans repeat. See retention.py."""
+
+    rows: list[tuple[int, ...]]
+    owned: Ranges
+    retained: Ranges
+    reclaimable: Ranges
+    released: Ranges
+    unverified: Ranges
+    expected: Ranges
+    """What the store should hold."""
+
+    @staticmethod
+    def from_rows(rows: list[tuple[int, ...]]) -> "ListedTiles":
+        owned, retained, reclaimable, released, unverified = (
+            select_ranges(rows, status)
+            for status in (OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
+        )
+        expected = merge_ranges(owned + retained + reclaimable)
+        return ListedTiles(rows, owned, retained, reclaimable, released, unverified, expected)
+
+
+@dataclass(slots=True)
 class Execution:
     """The waits that remain before a satellite reports."""
 
     plan: PlanMessage
+    part: Part
     previous_account: Account | None
-    owned: Ranges
+    tiles: ListedTiles
     trainable: Ranges
     """Without uncommitted restorations, which only a repeated epoch would already hold."""
     reduce_hop: Hop
-    is_collected: bool
     training: tuple[float, float] | None
-    receipt_requests: RecordArray
     tile_relay: TileRelay
     model_relay: ModelRelay
     sum_relay: SumRelay
     shortfall_wh: float
-    reclaimable: Ranges
-    retained: Ranges
-    unverified: Ranges
 
 
 class SatelliteMachine:
@@ -169,6 +191,7 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
+        self._tiles = ListedTiles.from_rows([])
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
@@ -223,7 +246,6 @@ class SatelliteMachine:
             yield from self._report_if_complete()
             return
         version = plan.header.model_version
-        quotas = plan.parts.sample_counts[0].tolist()
         try:
             contribution = yield from train_round(
                 config.model,
@@ -231,7 +253,7 @@ class SatelliteMachine:
                 broadcast,
                 execution.trainable,
                 config.class_offsets,
-                quotas,
+                execution.part.sample_counts,
                 (config.seed, config.satellite),
                 end_s,
                 config.compute_update,
@@ -404,98 +426,113 @@ class SatelliteMachine:
 
     def _start_execution(self, plan: PlanMessage) -> Effects[Execution | None]:
         """Debit, forward the plan and send tiles. None if the plan is refused."""
-        config, tag, satellite = self._config, plan.tag, self._config.satellite
-        part = slice_parts(plan.parts, 0, 1)
-        _, _, is_collected, bound_wh, start_s, end_s = part.nodes[0].item()
-        training = (start_s, end_s) if end_s > start_s else None
-        hops = list_hops(part.hops)
+        config, tag, header, part = self._config, plan.tag, plan.header, read_first_part(plan.parts)
+        satellite, hops = config.satellite, part.hops
         outbound = [hop for hop in hops if hop.source == satellite]
-        inbound = [hop for hop in hops if hop.target == satellite]
         if not all(map(config.is_link_open, outbound)):
             return None
-        previous_account, lease = self._account, plan.header.lease
-        if lease is not None:
-            if plan.header.start_s < self._tick_end_s:
+        if header.lease is not None:
+            if header.start_s < self._tick_end_s:
                 return None  # its links serve the reservations of another fork
-            self.earlier_deadline_s = lease.earlier_deadline_s
-            self._account = previous_account = yield from self.read_account(plan.header.start_s)
-        debit = admit_actions(
-            config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training
+            self.earlier_deadline_s = header.lease.earlier_deadline_s
+            self._account = yield from self.read_account(header.start_s)
+        previous_account = self._account
+        if (debit := (yield from self._debit_part(plan, part))) is None:
+            return None
+        level_wh, admission, reservations = debit
+        broadcast_hops = [hop for hop in outbound if hop.kind == HopKind.BROADCAST]
+        yield from forward_plan(tag, header, plan.parts, plan.first_piece, broadcast_hops, 1)
+        training = None if admission == Admission.RELAY_ONLY else part.training
+        model_relay = ModelRelay(
+            tag, header.round, satellite, hops, training is not None, config.share_array
         )
+        if plan.first_piece is not None:
+            yield from model_relay.receive_first_piece(plan.first_piece)
+
+        if part.owned != self._tiles.rows:
+            self._tiles = ListedTiles.from_rows(part.owned)
+        tiles, buffer = (
+            self._tiles,
+            drop_settled((yield GetTransferBuffer()), part.receipt_requests),
+        )
+        unsettled = [receipt[2:] for receipt in buffer.received]
+        yield from self._reconcile_store(plan, unsettled)
+        tile_relay = _IDLE_TILE_RELAY
+        if reservations or unsettled or (self._account and self._account.reservations):
+            tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
+            interval_s = (header.start_s, header.deadline_s)
+            tile_relay = self._build_tile_relay(interval_s, reservations, tensor_hops, buffer)
+            yield from tile_relay.start_streams()
+        if admission != Admission.ALL:
+            for peer in sorted({hop.target for hop in outbound if hop.kind == HopKind.TILES}):
+                yield send_stream_end(tag, satellite, peer, tag.epoch, ALL_TRANSFERS, plan.time_s)
+
+        sum_hops = [hop for hop in hops if hop.kind == HopKind.REDUCE]
+        reduce_hop = next(hop for hop in sum_hops if hop.source == satellite)
+        sum_hops.remove(reduce_hop)
+        owned = tiles.owned
+        return Execution(
+            plan=plan,
+            part=part,
+            previous_account=previous_account,
+            tiles=tiles,
+            trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,
+            reduce_hop=reduce_hop,
+            training=training,
+            tile_relay=tile_relay,
+            model_relay=model_relay,
+            sum_relay=SumRelay(tag, header.round, reduce_hop, sum_hops),
+            shortfall_wh=round(part.level_wh - level_wh, SHORTFALL_DIGITS),
+        )
+
+    def _debit_part(
+        self, plan: PlanMessage, part: Part
+    ) -> Effects[tuple[float, Admission, list[Reservation]] | None]:
+        """Return the level before the durable debit, the admission, and any tiles' reservation."""
+        tag, header, satellite, account = plan.tag, plan.header, self.satellite, self._account
+        actions = part.level_wh, part.hops, part.training
+        debit = admit_actions(self._config.energy, account, satellite, tag, header, *actions)
         if debit is None:
-            if lease and previous_account:
-                account = note_refusal(previous_account, plan.header)
-                yield from self._save_account(account, plan.time_s)
+            if header.lease and account:
+                yield from self._save_account(note_refusal(account, header), plan.time_s)
             return None
         account, level_wh, admission, loads = debit
-        is_reserved = (part.hops["kind"] == HopKind.TILES) & (admission == Admission.ALL)
-        reservation = Reservation(
-            tag.epoch, level_wh, loads, part.hops[is_reserved], part.dispatches
-        )
-        if tag.attempt == 0:
-            account = add_reservation(account, reservation, plan.header)
+        reservations = []
+        if tile_hops := [hop for hop in part.hops if hop.kind == HopKind.TILES]:
+            rows = np.array(tile_hops if admission == Admission.ALL else [], HOP)
+            dispatches = np.frombuffer(part.dispatches, DISPATCH)
+            reservations = [Reservation(tag.epoch, level_wh, loads, rows, dispatches)]
+        if tag.attempt == 0 and (reservations or account.reservations):
+            account = update_reservations(account, reservations, header)
         if not (yield from self._save_account(account, plan.time_s)):
             return None
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
+        return level_wh, admission, reservations
 
-        broadcast_hops = (hop for hop in outbound if hop.kind == HopKind.BROADCAST)
-        yield from forward_plan(tag, plan.header, plan.parts, plan.first_piece, broadcast_hops, 1)
-        training = None if admission == Admission.RELAY_ONLY else training
-        model_relay = ModelRelay(
-            tag, plan.header.round, satellite, hops, training is not None, config.share_array
-        )
-        if plan.first_piece is not None:
-            yield from model_relay.receive_first_piece(plan.first_piece)
-        owned = select_ranges(part.owned, OWNED)
-        buffer = drop_settled((yield GetTransferBuffer()), part.receipt_requests)
-        unsettled = [receipt[2:] for receipt in buffer.received]
-        base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
-        retained = select_ranges(part.owned, RETAINED)
-        reclaimable = select_ranges(part.owned, RECLAIMABLE)
+    def _reconcile_store(self, plan: PlanMessage, unsettled: Ranges) -> Effects[None]:
+        """Delete the copies that plan no longer lists, unless it is behind another fork's."""
+        account, tiles, lease = self._account, self._tiles, plan.header.lease
+        assert account is not None, "the plan is debited"
+        base_epoch = lease.delivered_epoch if lease else plan.tag.epoch - 1
         if base_epoch >= account.delivered_epoch:
-            unreleased = self._list_unreleased(part.owned)
-            kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
-            expected = merge_ranges(owned + retained + reclaimable)
-            yield ReconcileStore(merge_ranges(kept), base_epoch, expected)
-        tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
-        interval_s = (plan.header.start_s, plan.header.deadline_s)
-        tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
-        yield from tile_relay.start_streams()
-        if admission != Admission.ALL:
-            for peer in sorted({hop.target for hop in outbound if hop.kind == HopKind.TILES}):
-                yield send_stream_end(tag, satellite, peer, tag.epoch, ALL_TRANSFERS, plan.time_s)
-        reduce_hop = next(hop for hop in outbound if hop.kind == HopKind.REDUCE)
-        child_hops = [hop for hop in inbound if hop.kind == HopKind.REDUCE]
-        return Execution(
-            plan=plan,
-            previous_account=previous_account,
-            owned=owned,
-            trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,
-            reduce_hop=reduce_hop,
-            is_collected=is_collected,
-            training=training,
-            receipt_requests=part.receipt_requests,
-            tile_relay=tile_relay,
-            model_relay=model_relay,
-            sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
-            shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS),
-            reclaimable=reclaimable,
-            retained=retained,
-            unverified=select_ranges(part.owned, UNVERIFIED),
-        )
+            unreleased, pins = self._list_unreleased(tiles), account.pins.values()
+            kept = merge_ranges(chain(tiles.owned, unsettled, tiles.retained, unreleased, *pins))
+            yield ReconcileStore(kept, base_epoch, tiles.expected)
 
-    def _list_unreleased(self, rows: RecordArray) -> Ranges:
+    def _list_unreleased(self, tiles: ListedTiles) -> Ranges:
         """Without an archive, any copy may be the last one, so only a RELEASED row deletes it.
 
         A copy whose release is stale stays, and the report returns it as an unlisted copy.
         """
         if self._config.has_archive:
             return []
-        stale = select_stale_releases(rows, self._config.read_stale_releases())
-        released = subtract_ranges(select_ranges(rows, RELEASED), stale)
-        return subtract_ranges([(0, self._config.class_offsets[-1])], released)
+        all_tiles = [(0, self._config.class_offsets[-1])]
+        if not tiles.released:
+            return all_tiles
+        stale = select_stale_releases(tiles.rows, self._config.read_stale_releases())
+        return subtract_ranges(all_tiles, subtract_ranges(tiles.released, stale))
 
     def _verify_tiles(self, ranges: Ranges, time_s: float) -> Effects[None]:
         """Read the tiles in ranges again, since the next report releases their other copies."""
@@ -561,27 +598,30 @@ class SatelliteMachine:
         if self.needs_training:
             return
         result, update = self._result, None
-        if execution.is_collected and result.contribution:
+        if execution.part.is_collected and result.contribution:
             result.contribution = result.contribution.restore_update()
             update = result.contribution.update if result.contribution else None
         yield from execution.sum_relay.build_chunk_sends(update)
         if not execution.sum_relay.children:
             self._execution = None
             yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
-            report = (yield from self._build_report(execution)) if execution.is_collected else None
+            report = (
+                (yield from self._build_report(execution)) if execution.part.is_collected else None
+            )
             result.contribution = result.contribution and result.contribution.release_update()
             yield execution.sum_relay.build_report_send(report, update)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
         is_pinned = yield from self._pin_tiles(execution)
-        yield from self._verify_tiles(execution.unverified, execution.reduce_hop.start_s)
+        yield from self._verify_tiles(execution.tiles.unverified, execution.reduce_hop.start_s)
         buffer, held = (yield GetTransferBuffer()), (yield GetHeldRanges())
         pinned = held if is_pinned else []
-        receipts, tiles = list_receipts(buffer, execution.receipt_requests, pinned)
-        reclaimed = intersect_ranges(execution.reclaimable, pinned)
-        if tiles := merge_ranges(tiles + reclaimed):
-            yield Record(ReceiptIssued(satellite, result.epoch, tiles))
+        receipts, tiles = list_receipts(buffer, execution.part.receipt_requests, pinned)
+        reclaimable = execution.tiles.reclaimable
+        reclaimed = intersect_ranges(reclaimable, pinned) if reclaimable else []
+        if tiles or reclaimed:
+            yield Record(ReceiptIssued(satellite, result.epoch, merge_ranges(tiles + reclaimed)))
         previous, contribution = execution.previous_account, result.contribution
         lease = execution.plan.header.lease
         return NodeReport(
@@ -592,7 +632,7 @@ class SatelliteMachine:
             sample_counts=contribution.sample_counts if contribution else [],
             checksum=contribution.checksum if contribution else 0,
             receipts=receipts,
-            lost=subtract_ranges(execution.owned, held),
+            lost=subtract_ranges(execution.tiles.owned, held),
             has_diverged=result.has_diverged,
             shortfall_wh=execution.shortfall_wh,
             lacks_replica=bool(lease and satellite in lease.takeovers_s and not self.has_replica),
@@ -606,18 +646,22 @@ class SatelliteMachine:
         self, execution: Execution, buffer: TransferBuffer, held: Ranges
     ) -> Ranges:
         """Return the copies that a closed transfer, another fork or an old disk has left here."""
-        if self._config.has_archive:
+        if self._config.has_archive or held == execution.tiles.owned:
             return []
-        received = drop_settled(buffer, execution.receipt_requests).received
-        listed = chain(execution.owned, execution.retained, (receipt[2:] for receipt in received))
+        received = drop_settled(buffer, execution.part.receipt_requests).received
+        listed = chain(
+            execution.tiles.owned, execution.tiles.retained, (receipt[2:] for receipt in received)
+        )
         return subtract_ranges(held, merge_ranges(listed))
 
     def _pin_tiles(self, execution: Execution) -> Effects[bool]:
         """Before a receipt: keep the plans of other forks from deleting the tiles."""
         if execution.plan.header.lease is None or self._account is None:
             return True
-        buffer = drop_settled((yield GetTransferBuffer()), execution.receipt_requests)
-        if not (tiles := [receipt[2:] for receipt in buffer.received] + execution.reclaimable):
+        buffer = drop_settled((yield GetTransferBuffer()), execution.part.receipt_requests)
+        if not (
+            tiles := [receipt[2:] for receipt in buffer.received] + execution.tiles.reclaimable
+        ):
             return True
         pinned = merge_ranges(tiles + self._account.pins.get(self.tag.epoch, []))
         pins = {

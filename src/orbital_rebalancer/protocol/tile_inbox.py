@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.effects import Effects, StageTiles
 from orbital_rebalancer.protocol.tile_stream import slice_fragments
@@ -14,11 +14,15 @@ from orbital_rebalancer.records.store import Fragments, TransferBuffer
 
 StreamKey = tuple[int, int]
 """The epoch of the plan that reserved a span, and the span's row in that plan."""
+ReceiptRequests = list[tuple[int, int, int]]
+"""RECEIPT_REQUEST rows."""
 
 
-def drop_settled(buffer: TransferBuffer, requests: RecordArray) -> TransferBuffer:
+def drop_settled(buffer: TransferBuffer, requests: ReceiptRequests) -> TransferBuffer:
     """Return buffer without the tiles that the RECEIPT_REQUEST rows no longer ask for."""
-    settled_counts = {key: first // FRAGMENT_COUNT for key, first, _ in requests.tolist()}
+    if not (buffer.received or buffer.partial_tiles):
+        return buffer
+    settled_counts = {key: first // FRAGMENT_COUNT for key, first, _ in requests}
     received = []
     for transfer_id, offset, first, stop in buffer.received:
         if transfer_id in settled_counts:
@@ -30,10 +34,12 @@ def drop_settled(buffer: TransferBuffer, requests: RecordArray) -> TransferBuffe
 
 
 def list_receipts(
-    buffer: TransferBuffer, requests: RecordArray, held: Ranges
+    buffer: TransferBuffer, requests: ReceiptRequests, held: Ranges
 ) -> tuple[list[tuple[int, int, int]], Ranges]:
     """Return NodeReport.receipts for requests, and the whole tiles that they may cover."""
-    bounds = {transfer_id: (first, stop) for transfer_id, first, stop in requests.tolist()}
+    if not requests:
+        return [], []
+    bounds = {transfer_id: (first, stop) for transfer_id, first, stop in requests}
     fragments: dict[int, Ranges] = defaultdict(list)
     tiles = []
     for tile in buffer.partial_tiles:

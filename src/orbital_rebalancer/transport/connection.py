@@ -9,7 +9,6 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -227,9 +226,10 @@ class Connection:
 
     def flush(self) -> None:
         """Write the queued frames, now or when the socket takes them."""
-        queued, self._queued = self._queued, []
-        for is_large, parts in groupby(queued, lambda part: len(part) > MAX_COPIED_FRAME_BYTES):
-            self._outgoing += map(memoryview, parts if is_large else [b"".join(parts)])
+        if parts := self._queued:
+            has_large_frame = max(map(len, parts)) > MAX_COPIED_FRAME_BYTES
+            self._outgoing += map(memoryview, parts if has_large_frame else [b"".join(parts)])
+            self._queued = []
         if self._is_established:
             self._write_frames()
         if self.unsent_byte_count > MAX_QUEUE_BYTES:

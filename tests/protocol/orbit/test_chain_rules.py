@@ -140,7 +140,7 @@ def test_former_owner_does_not_train_on_its_retained_copy(tmp_path, monkeypatch)
 
     @wrap_function(monkeypatch, satellite, "select_ranges")
     def treat_every_copy_as_owned(original, rows, status):
-        return original(rows[:, :2], status)
+        return original([row[:2] for row in rows], status)
 
     assert "trained-unowned-tile" in get_violation_codes(run_job(job))
 

@@ -10,9 +10,9 @@ from orbital_rebalancer.protocol.messages import (
     LeaseHeader,
     PlanHeader,
     PlanMessage,
-    PlanParts,
     Tag,
 )
+from orbital_rebalancer.protocol.plan_parts import pack_parts
 from orbital_rebalancer.protocol.retention import OWNED, RECLAIMABLE, RETAINED
 from orbital_rebalancer.records.arrays import DISPATCH, HOP, PLAN_NODE, RECEIPT_REQUEST, HopKind
 from orbital_rebalancer.records.history import Sent
@@ -44,12 +44,12 @@ class Member:
         hops[fields] = HopKind.REDUCE, MEMBER, LEADER, self._contact, start_s + 8, start_s + 9, 1e5
         statuses = {None: [], OWNED: [OWNED], RECLAIMABLE: [RETAINED, RECLAIMABLE]}[status]
         owned = np.reshape([(self.tile, self.tile + 1, value) for value in statuses], (-1, 3))
-        parts = PlanParts(
+        parts = pack_parts(
             nodes=np.array([(MEMBER, 1, True, 60.0, 0.0, 0.0)], PLAN_NODE),
             sample_counts=np.zeros((1, 10), int),
-            offsets=np.array([[0, 0, 0, 0], [1, len(owned), 0, 0]]),
+            row_counts=np.array([[1, len(owned), 0, 0]]),
             hops=hops,
-            owned=owned,
+            owned=owned.astype(int),
             dispatches=np.zeros(0, DISPATCH),
             receipt_requests=np.zeros(0, RECEIPT_REQUEST),
         )
