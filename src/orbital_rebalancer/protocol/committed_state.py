@@ -63,6 +63,8 @@ class CommittedState:
     """Of the last plan, until the leader has changed."""
     retained: IntArray = field(default_factory=lambda: build_retained([]))
     has_trained: BoolArray | None = None
+    sample_count: int = 0
+    """Of all rounds. It ranks the forks."""
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -113,12 +115,15 @@ class CommittedState:
         has_trained = (
             np.zeros_like(self.silent) if self.has_trained is None else self.has_trained.copy()
         )
+        sample_count = self.sample_count
         if outcome := commit.get_round():
             has_trained[outcome.contributions["satellite"]] = True
+            sample_count += int(outcome.contributions["sample_count"].sum())
         has_trained[commit.lost["satellite"]] = False
         committed = replace(
             self,
             has_trained=has_trained,
+            sample_count=sample_count,
             round_count=self.round_count + (commit.get_round() is not None),
             successor=plan.schedule.successor,
             retained=retained,
