@@ -131,10 +131,9 @@ def overload_job(job: Job) -> None:
 
 def damage_directory(store: Path, kind: str, old_files: dict[Path, bytes]) -> None:
     for path in list(store.iterdir()):
+        path.chmod(0o644)  # Segment 0 is read-only.
         if kind in ("empty", "replace", "delete"):
             path.unlink()
-        elif path.stat().st_nlink > 1:  # writing to it would damage the tile cache
-            old_files.pop(path)
         elif kind == "truncate":
             os.truncate(path, path.stat().st_size // 2)
         elif kind == "corrupt" and (data := bytearray(path.read_bytes())):
@@ -223,10 +222,8 @@ def corrupt_tile(job: Job, store: Path, tile_id: int) -> None:
         words = read_records(path, size).copy()
         if (is_copy := verify_records(words, np.full(len(words), tile_id))).any():
             words[is_copy, 0] ^= np.uint64(1)
-            if path.stat().st_nlink > 1:  # writing to it would damage the tile cache
-                path.unlink()
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
-                file.write(words.tobytes())
+            path.chmod(0o644)
+            path.write_bytes(words.tobytes())
             job.audit.destroyed[int(store.name)].add(tile_id)
 
 

@@ -53,14 +53,23 @@ def compute_sum_checksum(tensors: dict[str, Any]) -> int:
     return int(vector @ compute_keys(len(vector)))
 
 
+def get_row_size(path: Path, record_size: int) -> int:
+    """Return the bytes per tile in a segment. The first one holds references."""
+    return 8 if path.name == "segment-0.tiles" else record_size
+
+
 def read_records(path: Path, size: int) -> Any:
-    """Return the complete records of size bytes in a segment, as rows of 64-bit words."""
-    data = read_file(path)
+    """Return a segment's references, or its records of size bytes, as rows of 64-bit words."""
+    data, size = read_file(path), get_row_size(path, size)
     return np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
 
 
 def identify_records(words: Any) -> Any:
     """Return the id that each row's checksum implies. That of a corrupt record is arbitrary."""
+    if words.shape[1] == 1:
+        digests, checks = words[:, 0] % 2**32, words[:, 0] >> 32
+        id_terms = checks * pow(0x9E3779B1, -1, 2**32) - digests * 0x85EBCA6B
+        return (id_terms % 2**32).view(np.int64) - 1
     keys, pixels = compute_keys(words.shape[1]), words[:, :-1]
     id_terms = words[:, -1] - (pixels ^ (pixels >> 29)) @ keys[1:]
     return (id_terms * np.uint64(pow(int(keys[0]), -1, 2**64))).view(np.int64) - 1

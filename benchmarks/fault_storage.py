@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 import psutil
-from fault_files import identify_records, read_records
+from fault_files import get_row_size, identify_records, read_records
 from fault_job import Job, send_signal, suspend_processes
 
 from orbital_rebalancer.records.arrays import HopKind
@@ -74,7 +74,8 @@ def add_bad_sector(job: Job, pattern: str) -> None:
             stop = min(first + SECTOR_BYTES, path.stat().st_size)
             add_bad_extent(path, first, stop)
             if path.suffix == ".tiles":
-                words = read_records(path, size)[first // size : -(-stop // size)]
+                row_size = get_row_size(path, size)
+                words = read_records(path, size)[first // row_size : -(-stop // row_size)]
                 job.audit.destroyed[int(store.name)].update(identify_records(words).tolist())
             else:
                 job.audit.damaged_journal_satellites.add(int(store.name))

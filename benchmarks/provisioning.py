@@ -1,4 +1,4 @@
-"""Time data set loading and provisioning, cold and cached, beside a bare write of as many bytes.
+"""Time data set loading, rendering and provisioning, beside a bare write of as many bytes.
 
 Usage: python benchmarks/provisioning.py SCENARIO SCRATCH_DIRECTORY [KEY=VALUE ...]
 """
@@ -14,10 +14,12 @@ import numpy as np
 from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
 from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.provisioning import TileArchive, provision_segments
+from orbital_rebalancer.datasets.provisioning import provision_segments
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.records.tiles import verify_records
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -45,16 +47,15 @@ def main():
         tile_count = int(counts[0].sum())
         records = time_call(f"render {tile_count} tiles", archive.render_records, 0, tile_count)
         time_call(f"verify {tile_count} tiles", verify_records, records, np.arange(tile_count))
-        for state in ("cold", "cached"):
-            paths = [Path(directory, state, str(index), "tiles") for index in satellites]
-            time_call(
-                f"provision_segments, {state}", provision_segments, archive, satellites, paths
-            )
+        paths = [Path(directory, "satellites", str(index), "tiles") for index in satellites]
+        time_call("provision_segments", provision_segments, archive, satellites, paths)
     with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
         time_call(
             "bare write and fsync",
             map_in_workers,
-            lambda index: publish_file(Path(directory, str(index)), [records.data]),
+            lambda index: publish_file(
+                Path(directory, str(index)), [bytes(REFERENCE_BYTES * tile_count)]
+            ),
             satellites,
             len(satellites),
         )

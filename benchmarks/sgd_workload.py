@@ -92,8 +92,8 @@ def parse_arguments(description):
 def prepare_workload(scenario, directory):
     # Imported here so that they do not add to Flower's start-up time.
     from orbital_rebalancer.constellation.world import build_world
+    from orbital_rebalancer.datasets.archive import TileArchive
     from orbital_rebalancer.datasets.dataset import load_dataset
-    from orbital_rebalancer.datasets.provisioning import TileArchive
     from orbital_rebalancer.datasets.skew import build_label_counts
 
     dataset, world = load_dataset(scenario), build_world(scenario)

@@ -216,7 +216,13 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
     genesis = run.records[0]
     last_plan = [record for record in run.records if isinstance(record, Plan)][-1]
     inventory.write_inventory(
-        directory, 1, range(8, 16), genesis.initial_counts, genesis.record_byte_count, last_plan
+        directory,
+        1,
+        range(8, 16),
+        genesis.initial_counts,
+        genesis.record_byte_count,
+        True,
+        last_plan,
     )
     with closing(SqliteLog(directory.commit_log)) as log:
         payload = encode(collect_inventories(directory, genesis.node_names, last_plan))

@@ -58,8 +58,13 @@ def load_archive(scenario):
 
 
 def list_held_tiles(archive, satellite):
-    records = [record for chunk in archive.render_segment(satellite) for record in chunk]
+    records = archive.render_tiles(archive.list_tiles(satellite))
     return sorted(record[: archive.spec.pixel_byte_count].tobytes() for record in records)
+
+
+def describe_tiles(archive):
+    records = archive.render_records(0, archive.class_offsets[-1])
+    return archive.label_counts.tobytes(), records.tobytes()
 
 
 def list_center_tiles(spec, source_images, indices):
@@ -87,7 +92,7 @@ def test_the_pilot_trains_on_the_tiles_of_the_run(rows, write_scenario):
 def test_an_untidy_manifest_of_a_zip_gives_the_same_tiles(
     rows, write_scenario, image_directory, tmp_path
 ):
-    expected = load_archive(write_scenario(rows))[1].fingerprint
+    expected = describe_tiles(load_archive(write_scenario(rows))[1])
     source = shutil.make_archive(tmp_path / "images", "zip", image_directory)
     scenario = write_scenario(rows, source=source)
     rows[3]["label"] = "a"
@@ -97,14 +102,16 @@ def test_an_untidy_manifest_of_a_zip_gives_the_same_tiles(
     ]
     (tmp_path / "manifest.csv").write_text("\r\n".join(lines))
     dataset, archive = load_archive(scenario)
-    assert archive.fingerprint == expected
+    assert describe_tiles(archive) == expected
     assert "Cloud" in "".join(dataset.notices)
 
 
-def test_exchanged_satellites_change_the_cache_keys(rows, write_scenario):
+def test_exchanged_satellites_change_the_tiles_and_the_cache_key(rows, write_scenario):
     def compute_keys():
         scenario = write_scenario(rows)
-        return load_archive(scenario)[1].fingerprint, Fingerprinter().compute_fingerprint(scenario)
+        return describe_tiles(load_archive(scenario)[1]), Fingerprinter().compute_fingerprint(
+            scenario
+        )
 
     keys = compute_keys()
     assert compute_keys() == keys

@@ -49,14 +49,6 @@ def test_model_workers_fit_in_a_memory_limit(tmp_path, monkeypatch):
     assert model_workers.count_model_workers(resnet) == 2
 
 
-def test_cached_tiles_count_as_available_disk(tmp_path, monkeypatch):
-    monkeypatch.setenv("ORBITAL_REBALANCER_CACHE", str(tmp_path))
-    monkeypatch.setattr(estimate.shutil, "disk_usage", lambda path: SimpleNamespace(free=5))
-    (tmp_path / "entries" / "key").mkdir(parents=True)
-    (tmp_path / "entries" / "key" / "0.tiles").write_bytes(bytes(100))
-    assert estimate.measure_available_resources(tmp_path / "a" / "b").disk_bytes == 105
-
-
 @pytest.mark.parametrize("policy", ["none", "full"])
 def test_disk_estimate_is_just_above_the_size_of_the_run(tmp_path, policy):
     options = [*QUICK_OPTIONS, "--set", "data.tiles_per_satellite=6000", "--policy", policy]

@@ -18,11 +18,13 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.topology import ClusterTopology
 from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.storage.tile_store import TileStore
 
 
 @pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk", "wipe_disk"])
 def test_disk_fault_applies_to_a_deleted_directory(tmp_path, kind):
     job = mock.Mock(faults=[Fault(5.0, kind, (0,), False, 1.0)], list_intact_tiles=None)
+    job.build_tile_store = lambda disk, satellite, record: TileStore(disk, satellite, 16, record)
     job.initial_ranges, job.dataset.spec.record_byte_count = [[(0, 4)]], 200
     job.build_fault_schedule = partial(FaultSchedule, job.faults)
     directory, path = RunDirectory(tmp_path), tmp_path / "history.jsonl"

@@ -36,6 +36,7 @@ from orbital_rebalancer.checker.summary_parts import check_summary_parts
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
+from orbital_rebalancer.records.references import has_tile_references
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -86,6 +87,7 @@ def check_history(
             log.class_offsets,
             log.genesis.record_byte_count,
             ownership.owned[satellite],
+            has_references=has_tile_references(log.genesis),
         )
     replay = Replay(scenario, world, contacts, log, ownership, history, findings)
     replay.check_all(terms, inventory, [], max_worker_count=1)
@@ -156,7 +158,12 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         satellites = satellites[start.first_satellite : start.stop_satellite]
     genesis = log.genesis
     with start_verification(
-        directory, satellites, genesis.initial_counts, genesis.record_byte_count, ownership.owned
+        directory,
+        satellites,
+        genesis.initial_counts,
+        genesis.record_byte_count,
+        has_tile_references(genesis),
+        ownership.owned,
     ) as await_inventory:
         replay = Replay(scenario, world, contacts, log, ownership, history, findings)
         inventory = read_inventories(directory, log.last_plan)

@@ -3,6 +3,9 @@
 Let F(i) be the sum of the checksums of the tiles before id i. A piece of a store states
 F(stop) - F(first), and so does the provisioned sum of a class. All statements must agree. This
 needs no per-tile data from other hosts, whose stores may hold copies that they no longer own.
+
+In a job with references, a tile's reference replaces its checksum. It covers the id and every
+pixel too, and is computed from the stored pixels for each tile that has moved.
 """
 
 from itertools import pairwise

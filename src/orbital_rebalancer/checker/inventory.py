@@ -1,7 +1,8 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
+import os
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain
 
 import msgspec
@@ -17,6 +18,7 @@ from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import Recovered
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import get_segment_name, list_segments
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.records.upgrade import require_known_version
 
@@ -26,6 +28,8 @@ Stores = dict[int, list[Piece]]
 BYTES_PER_WORKER = 2**26
 STORE_OVERHEAD_BYTES = 2**19
 """Verifying an empty store takes as long as verifying this many bytes of tiles."""
+REFERENCE_COST_BYTES = 16
+"""The same for one reference."""
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -51,12 +55,22 @@ class Inventory(msgspec.Struct, frozen=True):
         self.evidence.update(other.evidence)
 
 
+def _measure_received_bytes(directory: RunDirectory, satellite: int) -> int:
+    """Return the size of the satellite's segments after the first, or 0 if that is unreadable."""
+    with suppress(OSError):
+        path = directory.get_satellite_directory(satellite)
+        segments = filter(None, list_segments(os.listdir(path)))
+        return sum((path / get_segment_name(segment)).stat().st_size for segment in segments)
+    return 0
+
+
 @contextmanager
 def start_verification(
     directory: RunDirectory,
     satellites: range,
     initial_counts: IntArray,
     record_byte_count: int,
+    has_references: bool,
     owned: Sequence[TileSet] | None,
 ) -> Iterator[Callable[[], Inventory]]:
     """Verify the stores of satellites in the background. Yield a function that awaits them."""
@@ -74,9 +88,12 @@ def start_verification(
             record_byte_count,
             selection,
             has_other_hosts,
+            has_references,
         )
 
-    byte_count = int(initial_counts[satellites].sum()) * record_byte_count
+    tile_byte_count = REFERENCE_COST_BYTES if has_references else record_byte_count
+    byte_count = int(initial_counts[satellites].sum()) * tile_byte_count
+    byte_count += sum(_measure_received_bytes(directory, satellite) for satellite in satellites)
     worker_count = (byte_count + STORE_OVERHEAD_BYTES * len(satellites)) // BYTES_PER_WORKER
     with start_map(
         lambda batch: list(map(verify_satellite, batch)),
@@ -99,11 +116,12 @@ def write_inventory(
     satellites: range,
     initial_counts: IntArray,
     record_byte_count: int,
+    has_references: bool,
     last_plan: Plan | None,
 ) -> None:
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
     with start_verification(
-        directory, satellites, initial_counts, record_byte_count, None
+        directory, satellites, initial_counts, record_byte_count, has_references, None
     ) as await_inventory:
         inventory = msgspec.structs.replace(await_inventory(), plan_key=get_plan_key(last_plan))
     with replace_file(directory.get_inventory_path(host_index)) as temporary_path:

@@ -1,6 +1,7 @@
 """Reads a satellite's directory and verifies its tiles."""
 
 import os
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -16,6 +17,13 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordAr
 from orbital_rebalancer.base.sectors import PROCESS_ERROR_NUMBERS, read_descriptor, read_sectors
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.references import (
+    REFERENCE,
+    REFERENCE_BYTES,
+    build_references,
+    compute_digests,
+    identify_references,
+)
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
@@ -28,10 +36,13 @@ from orbital_rebalancer.records.store import (
     is_store_file,
     list_segments,
 )
-from orbital_rebalancer.records.tiles import get_stored_checksums, identify_records
+from orbital_rebalancer.records.tiles import CHECKSUM_BYTES, get_stored_checksums, identify_records
 
 Piece = tuple[int, int, int]
-"""(first, stop, sum of the checksums mod 2^64) of intact tiles of one class."""
+"""(first, stop, sum of the checksums mod 2^64) of intact tiles of one class.
+
+In a job with references, the term of each tile is its reference instead of its checksum.
+"""
 
 _BLOCK_BYTES = 2**18
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
@@ -115,9 +126,9 @@ def _read_journal(files: StoreFiles, size: int) -> tuple[list[JournalRecord], Da
 
 
 def _read_segment(
-    files: StoreFiles, segment: int, byte_count: int, record_byte_count: int
+    files: StoreFiles, segment: int, byte_count: int, record_byte_count: int, has_references: bool
 ) -> tuple[IntArray, RecordArray]:
-    """Return each record's tile id, which is -1 if it is corrupt or unreadable, and checksum."""
+    """Return each record's tile id, which is -1 if it is corrupt or unreadable, and Piece term."""
     count, step = byte_count // record_byte_count, max(_BLOCK_BYTES // record_byte_count, 1)
     tile_ids, checksums = np.full(count, -1), np.zeros(count, np.uint64)
     read = partial(files.read_into, get_segment_name(segment))
@@ -127,8 +138,39 @@ def _read_segment(
         result = read_sectors(read, start * record_byte_count, target)
         records = buffer[: result.byte_count // record_byte_count]
         rows = slice(start, start + len(records))
-        tile_ids[rows], checksums[rows] = identify_records(records), get_stored_checksums(records)
+        tile_ids[rows] = identify_records(records)
+        if has_references:
+            digests = compute_digests(records[:, :-CHECKSUM_BYTES])
+            checksums[rows] = build_references(tile_ids[rows], digests)
+        else:
+            checksums[rows] = get_stored_checksums(records)
     return tile_ids, checksums
+
+
+def _verify_references(
+    files: StoreFiles,
+    byte_count: int,
+    selected: list[tuple[int, int, int]],
+    class_offsets: Sequence[int],
+) -> tuple[list[Piece], bool]:
+    """Return the intact pieces of the (position, first, count) rows, and whether that is all."""
+    references = np.zeros(max(position + count for position, _, count in selected), REFERENCE)
+    read = partial(files.read_into, get_segment_name(0))
+    if buffer := references.data.cast("B")[:byte_count]:
+        references[read_sectors(read, 0, buffer).byte_count // REFERENCE_BYTES :] = 0
+    tile_ids, pieces, is_whole = identify_references(references), [], True
+    for position, first, count in selected:
+        rows, expected = slice(position, position + count), np.arange(first, first + count)
+        is_intact = tile_ids[rows] == expected
+        is_one_class = first + count <= class_offsets[bisect_right(class_offsets, first)]
+        if is_one_class and is_intact.all():
+            pieces.append((first, first + count, int(references[rows].sum())))
+            continue
+        is_whole &= bool(is_intact.all())
+        if len(intact := expected[is_intact]):
+            is_first = np.isin(intact, class_offsets)
+            pieces += _build_pieces(intact, references[rows][is_intact], is_first)
+    return pieces, is_whole
 
 
 def _list_extents(records: list[JournalRecord]) -> dict[int, list[tuple[int, int, int]]]:
@@ -165,12 +207,13 @@ def verify_store(
     record_byte_count: int,
     owned: TileSet | None,
     splits_received: bool = False,
+    has_references: bool = False,
 ) -> tuple[list[Piece], DamageEvidence]:
     """Return the unreleased tiles that are intact. If owned is given, only those in it.
 
     These are the indexed tiles, and those of the segments that the journal does not name.
     If splits_received, each received tile is a piece. A class's sum then follows from the pieces
-    even if a former owner's retained copies overlap them.
+    even if a former owner's retained copies overlap them. If has_references, segment 0 holds those.
     """
     sizes = files.list_sizes()
     records, evidence = _read_journal(files, sizes.get(JOURNAL_NAME, 0))
@@ -188,7 +231,14 @@ def verify_store(
         if segment in extents and not selected:
             continue
         byte_count = sizes.get(get_segment_name(segment), 0)
-        tile_ids, checksums = _read_segment(files, segment, byte_count, record_byte_count)
+        if has_references and segment == 0:
+            added, is_whole = _verify_references(files, byte_count, selected, class_offsets)
+            pieces += added
+            evidence = evidence if is_whole else evidence._replace(has_bad_tiles=True)
+            continue
+        tile_ids, checksums = _read_segment(
+            files, segment, byte_count, record_byte_count, has_references
+        )
         if selected:
             positions, firsts, counts = np.array(selected).T
             rows, expected = _expand_ranges(positions, counts), _expand_ranges(firsts, counts)

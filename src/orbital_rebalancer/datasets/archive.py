@@ -1,18 +1,22 @@
 """The ground archive: the pixels of every tile, as a pure function of its id."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
 
 import numpy as np
-from xxhash import xxh3_128
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import map_in_threads
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.images import crop_center_tiles
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.references import Digests, compute_digests, get_digest_keys
 from orbital_rebalancer.records.tiles import (
+    CHECKSUM_BYTES,
     compute_checksums,
     compute_class_offsets,
     compute_splitmix64,
@@ -20,9 +24,14 @@ from orbital_rebalancer.records.tiles import (
 )
 from orbital_rebalancer.scenario.schema import Scenario
 
-FORMAT_VERSION = 2
-"""Part of the fingerprint. Increment it when the record of a tile id changes."""
 _CHUNK_BYTES = 1 << 24
+_MAX_SCALAR_COUNT = 8
+"""Up to this many tiles, Python's integers are faster than NumPy's arrays."""
+_PRODUCTS_PER_RENDERED_BYTE = 32
+"""A matrix product computes this many terms in the time that rendering takes per byte."""
+_MAX_EXACT_TERM_COUNT = 2**13
+"""A sum of this many products of a byte and a uint32 is exact in float64."""
+_BLOCK_LENGTH = 512
 
 
 class TileArchive:
@@ -43,7 +52,7 @@ class TileArchive:
         self.class_offsets = compute_class_offsets(self.label_counts)
         self._images = dataset.training_images
         self._tile_images = dataset.tile_images
-        self._salt = compute_splitmix64(np.array([scenario.seed], np.uint64))
+        self._salt = compute_splitmix64(scenario.seed)
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
         self._block_offsets = np.concatenate([[0], self.label_counts.T.cumsum()])
         planes = np.zeros(len(label_counts), np.int64)
@@ -55,50 +64,98 @@ class TileArchive:
             self.spec, self._images.shape[1], scenario.data.has_orientation
         )
 
-        digest = xxh3_128(f"{FORMAT_VERSION} {dataset.fingerprint} {scenario.seed}".encode())
-        digest.update(self.label_counts.tobytes() + planes.tobytes())
-        digest.update(b"oriented" * scenario.data.has_orientation)
-        self.fingerprint = digest.hexdigest()
-
     def render_records(self, first_id: int, stop_id: int) -> ByteArray:
         """Return the records of the ids [first_id, stop_id)."""
         if not 0 <= first_id <= stop_id <= self.class_offsets[-1]:
             raise ValueError(
                 f"tile ids [{first_id}, {stop_id}) are outside [0, {self.class_offsets[-1]})"
             )
-        return self._render_ids(np.arange(first_id, stop_id))
+        return self.render_tiles(np.arange(first_id, stop_id))
 
-    def render_segment(self, satellite: int) -> Iterator[ByteArray]:
-        """Yield a satellite's initial records in id order, in chunks of bounded size."""
+    def list_tiles(self, satellite: int) -> IntArray:
+        """Return the ids of a satellite's initial tiles, in ascending order."""
         first_ids = self._block_offsets[satellite : -1 : len(self.label_counts)]
-        tile_ids = expand_ranges(first_ids, self.label_counts[satellite])
+        return expand_ranges(first_ids, self.label_counts[satellite])
+
+    def render_chunks(self, tile_ids: IntArray) -> Iterator[ByteArray]:
+        """Yield the records of tile_ids, in chunks of bounded size."""
         chunk_length = max(1, _CHUNK_BYTES // self.spec.record_byte_count)
         for start in range(0, len(tile_ids), chunk_length):
-            yield self._render_ids(tile_ids[start : start + chunk_length])
+            yield self.render_tiles(tile_ids[start : start + chunk_length])
 
-    def _render_ids(self, tile_ids: IntArray) -> ByteArray:
+    def render_tiles(self, tile_ids: IntArray) -> ByteArray:
+        """Return the records of tile_ids."""
         records = np.empty((len(tile_ids), self.spec.record_byte_count), np.uint8)
+        pixels = records[:, :-CHECKSUM_BYTES]
         if self._tile_images is None:
-            self._write_random_crops(tile_ids, records)
+            self._write_random_crops(tile_ids, pixels)
         else:
-            images = self._images[self._tile_images[tile_ids]]
-            records[:, : self.spec.pixel_byte_count] = crop_center_tiles(images, self.spec)
+            pixels[:] = crop_center_tiles(self._images[self._tile_images[tile_ids]], self.spec)
         get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
         return records
 
-    def _write_random_crops(self, tile_ids: IntArray, records: ByteArray) -> None:
-        blocks = np.searchsorted(self._block_offsets, tile_ids, side="right") - 1
-        draws = (compute_splitmix64(tile_ids.astype(np.uint64) + self._salt) >> 1).astype(np.int64)
-        draws, transform_indices = np.divmod(draws, len(self._transforms))
-        image_indices = self._first_images[blocks] + draws % self._image_counts[blocks]
+    def build_digest_function(self, tile_count: int) -> Callable[[IntArray], Digests]:
+        """Return a function from tile ids to digests that is fast for tile_count ids in all."""
+        product_count = self._images.size * len(self._transforms)
+        rendering_cost = tile_count * self.spec.pixel_byte_count * _PRODUCTS_PER_RENDERED_BYTE
+        if self._tile_images is not None or rendering_cost < product_count:
+            return self._render_digests
+        table = _tabulate_digests(self._images.reshape(len(self._images), -1), self._transforms)
 
+        def look_up_digests(tile_ids: IntArray) -> Digests:
+            images, transforms = self._draw_crops(tile_ids.view(np.uint64))
+            digests: Digests = table.take(images * len(self._transforms) + transforms)
+            return digests
+
+        return look_up_digests
+
+    def _render_digests(self, tile_ids: IntArray) -> Digests:
+        chunks = (records[:, :-CHECKSUM_BYTES] for records in self.render_chunks(tile_ids))
+        return np.concatenate([np.empty(0, np.uint32), *map(compute_digests, chunks)])
+
+    def _draw_crops(self, tile_ids: Any) -> tuple[Any, Any]:
+        """Return the indices of the image and the transform, of one id or of a uint64 array."""
+        draws = compute_splitmix64(tile_ids + self._salt) >> 1
+        if not isinstance(tile_ids, int):
+            tile_ids, draws = tile_ids.view(np.int64), draws.view(np.int64)
+        blocks = self._block_offsets.searchsorted(tile_ids, "right") - 1
+        image_draws = draws // len(self._transforms)
+        images = self._first_images[blocks] + image_draws % self._image_counts[blocks]
+        return images, draws - image_draws * len(self._transforms)
+
+    def _write_random_crops(self, tile_ids: IntArray, pixels: ByteArray) -> None:
+        crops: Iterator[tuple[int, int]]
+        if len(tile_ids) <= _MAX_SCALAR_COUNT:
+            crops = map(self._draw_crops, tile_ids.tolist())
+        else:
+            columns = self._draw_crops(tile_ids.view(np.uint64))
+            crops = zip(*(column.tolist() for column in columns), strict=True)
         images = self._images.reshape(len(self._images), -1)
-        order = np.argsort(transform_indices.astype(np.int32))
-        used_indices, starts = np.unique(transform_indices[order], return_index=True)
-        for transform_index, rows in zip(used_indices, np.split(order, starts)[1:], strict=True):
-            offset, layout = self._transforms[transform_index]
-            pixels = images.take(image_indices[rows], axis=0).take(layout + offset, axis=1)
-            records[rows, : self.spec.pixel_byte_count] = pixels
+        for row, (image, transform) in enumerate(crops):
+            offset, layout = self._transforms[transform]
+            images[image, offset:].take(layout, None, pixels[row], "wrap")  # "raise" would copy
+
+
+def _tabulate_digests(images: ByteArray, transforms: list[tuple[int, IntArray]]) -> Digests:
+    """Return the digest of each transform (column) of each flat image (row)."""
+    table = np.zeros((len(images), len(transforms)), np.uint32)
+    for first in range(0, len(transforms), _BLOCK_LENGTH):
+        block = transforms[first : first + _BLOCK_LENGTH]
+        keys = np.zeros((len(block), images.shape[1]))
+        for row, (offset, layout) in zip(keys, block, strict=True):
+            row[offset + layout] = get_digest_keys(len(layout))
+        add_rows = partial(_add_products, images, keys, table[:, first : first + _BLOCK_LENGTH])
+        map_in_threads(add_rows, range(0, len(images), _BLOCK_LENGTH), len(images) // _BLOCK_LENGTH)
+    return table
+
+
+def _add_products(images: ByteArray, keys: FloatArray, table: Digests, first_image: int) -> None:
+    """Add images @ keys.T modulo 2**32 to table, for the block of rows from first_image on."""
+    rows = slice(first_image, first_image + _BLOCK_LENGTH)
+    for first in range(0, images.shape[1], _MAX_EXACT_TERM_COUNT):
+        terms = slice(first, first + _MAX_EXACT_TERM_COUNT)
+        sums = images[rows, terms].astype(np.float64) @ keys[:, terms].T
+        table[rows] += sums.astype(np.int64).astype(np.uint32)
 
 
 def _partition_images(dataset: Dataset, planes: IntArray) -> tuple[IntArray, IntArray]:

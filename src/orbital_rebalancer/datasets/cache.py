@@ -120,7 +120,7 @@ def check_free_space(directory: Path, byte_count: int, evictable_bytes: int = 0)
     required_bytes = byte_count + FREE_SPACE_MARGIN_BYTES
     if available_bytes < required_bytes:
         raise ResourceError(
-            f"too little disk space in {directory}: the tiles need {required_bytes / 1e9:.2f} GB "
+            f"too little disk space in {directory}: the data needs {required_bytes / 1e9:.2f} GB "
             f"and {available_bytes / 1e9:.2f} GB is available"
         )
 

@@ -26,6 +26,7 @@ from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Genesis, get_stopping_limits
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
@@ -33,6 +34,8 @@ from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.storage.disk import Disk
+from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.export import encode_model
 from orbital_rebalancer.training.trainer import Trainer
 
@@ -52,6 +55,8 @@ class Job:
     planner: EpochPlanner
     faults: list[Fault]
     run_id: str = ""
+    has_tile_references: bool = True
+    """False if the job began before format version 8, and so stores all tiles as records."""
     list_intact_tiles: Callable[[int, Path], Ranges] | None = None
     """Verifies a satellite's store in a directory. It is set if the ground has no archive."""
     stale_releases: Ranges = field(default_factory=list)
@@ -75,6 +80,18 @@ class Job:
     @cached_property
     def role_faults(self) -> dict[int, Fault]:
         return {index: fault for index, fault in enumerate(self.faults) if fault.roles}
+
+    def build_tile_store(
+        self,
+        disk: Disk,
+        satellite: int,
+        record_event: Callable[[HistoryEvent], None],
+        reports_damage: bool = False,
+    ) -> TileStore:
+        """Return a store that has yet to recover."""
+        render_tiles = self.archive.render_tiles if self.has_tile_references else None
+        byte_count = self.dataset.spec.record_byte_count
+        return TileStore(disk, satellite, byte_count, record_event, reports_damage, render_tiles)
 
     def build_initial_gauge(self, satellite: int) -> Gauge:
         return Gauge(0.0, float(self.world.energy.initial_wh[satellite]))

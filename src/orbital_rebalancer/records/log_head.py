@@ -14,6 +14,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
     find_finish,
 )
+from orbital_rebalancer.records.references import has_tile_references
 
 
 class LogHead(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,6 +27,8 @@ class LogHead(msgspec.Struct, frozen=True, kw_only=True):
     """None unless the job has finished."""
     limits: tuple[StoppingLimits, ...] = ()
     """All that the log has had, ending with the current ones. An older log may state none."""
+    has_initial_records: bool = False
+    """Whether the job began before its stores held references."""
 
     def has_same_end(self, other: "LogHead") -> bool:
         """The hash does not suffice: a fact is no link of the chain, so its payload can recur."""
@@ -48,7 +51,7 @@ def build_log_head(
     if not length:
         return LogHead()
     indices = sorted({index for index in first_indices if index < length})
-    records = map(decode_log_record, map(read_payload, indices))
+    records = [decode_log_record(read_payload(index)) for index in indices]
     limits = list(map(get_new_limits, records))
     finish = find_finish(map(read_payload, reversed(range(length))))
     return LogHead(
@@ -56,4 +59,7 @@ def build_log_head(
         head_hash=hash_payload(read_payload(length - 1)),
         outcome=finish.status if finish else None,
         limits=tuple(filter(None, [*limits, finish.limits if finish else None])),
+        has_initial_records=any(
+            isinstance(record, Genesis) and not has_tile_references(record) for record in records
+        ),
     )

@@ -1,7 +1,8 @@
 """The files in a satellite's directory.
 
-Segment files hold tile records (records/tiles.py) with no header. Segment 0 holds the initial
-tiles, class by class, and is in the index from the start. The journal is a sequence of frames:
+Segment files hold tile records (records/tiles.py) with no header. Segment 0 holds references
+(records/references.py) to the initial tiles, class by class, and is in the index from the start.
+In a job that began before format version 8, it holds records. The journal is a sequence of frames:
 payload length (u32), CRC-32 of the payload (u32), MessagePack payload. A reader skips invalid
 bytes up to the next valid frame. The records change the index in order. A segment that no record
 names may still hold unreleased tiles, which their checksums identify.

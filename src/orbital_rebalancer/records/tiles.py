@@ -1,7 +1,7 @@
 """The stored and transmitted form of a tile.
 
 A tile record is the tile's pixels (a multiple of 8 bytes) followed by a little-endian 64-bit
-checksum. The checksum is computed once, at provisioning, so it detects corrupt and misplaced tiles.
+checksum. The first owner computes it once, so it detects corrupt and misplaced tiles.
 It is a multilinear hash modulo 2**64, which NumPy evaluates for many records in one call:
 
     (tile_id + 1) * key[0] + sum((word[i] ^ (word[i] >> 29)) * key[i + 1])
@@ -13,6 +13,7 @@ It is not a defence against deliberate forgery. See journal/tile-checksum.md.
 """
 
 from functools import cache
+from typing import TypeVar
 
 import numpy as np
 
@@ -22,6 +23,8 @@ CHECKSUM_BYTES = 8
 _MAX_TILE_COUNT = 2**36
 """A corrupt record's checksum implies an id below this with a probability of 2**-28."""
 _BLOCK_BYTES = 1 << 16  # bounds the intermediate array
+_MASK = 2**64 - 1
+_Words = TypeVar("_Words", int, RecordArray)
 
 
 def compute_class_offsets(initial_counts: IntArray) -> IntArray:
@@ -29,12 +32,16 @@ def compute_class_offsets(initial_counts: IntArray) -> IntArray:
     return np.concatenate(([0], initial_counts.sum(axis=0).cumsum()))
 
 
-def compute_splitmix64(values: RecordArray) -> RecordArray:
-    """Return the first SplitMix64 output for each uint64 seed in values."""
-    state = values + np.uint64(0x9E3779B97F4A7C15)
-    state = (state ^ (state >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
-    state = (state ^ (state >> 27)) * np.uint64(0x94D049BB133111EB)
-    return state ^ (state >> 31)
+def compute_splitmix64(values: _Words) -> _Words:
+    """Return the first SplitMix64 output for one seed, or for each one in a uint64 array."""
+    state = values + 0x9E3779B97F4A7C15
+    state &= _MASK
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        state ^= state >> shift
+        state *= factor
+        state &= _MASK
+    state ^= state >> 31
+    return state
 
 
 @cache

@@ -14,6 +14,7 @@ from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.host import must_conserve_memory
@@ -115,7 +116,7 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
         BASE_DISK_BYTES
-        + int(inputs.label_counts.sum()) * record_byte_count
+        + int(inputs.label_counts.sum()) * REFERENCE_BYTES
         + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
         + (workload.round_count + 2) * (model_byte_count + round_byte_count)
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)

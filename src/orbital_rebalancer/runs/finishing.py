@@ -61,7 +61,15 @@ def verify_stores(
     host_index, byte_count = deployment.host_index, job.dataset.spec.record_byte_count
     open_history = partial(open_idle_history, directory.history, host_index, satellites)
     apply_final_faults(job, directory, satellites, end_s, open_history)
-    write_inventory(directory, host_index, satellites, job.initial_counts, byte_count, last_plan)
+    write_inventory(
+        directory,
+        host_index,
+        satellites,
+        job.initial_counts,
+        byte_count,
+        job.has_tile_references,
+        last_plan,
+    )
 
 
 @enter_stage("Verifying the stored tiles")

@@ -343,8 +343,11 @@ class HostStart:
             scenario = replace_limits(self._log.scenario, limits)
             self._prepared = apply_limits(self._prepared, scenario, self._directory)
             self._log = dataclasses.replace(self._log, scenario=scenario)
-        if self._prepared.job.run_id != self._identity.run_id:
-            job = dataclasses.replace(self._prepared.job, run_id=self._identity.run_id)
+        job, run_id = self._prepared.job, self._identity.run_id
+        heads = self._state.head, self._position.mirror
+        has_references = not any(head.has_initial_records for head in heads)
+        if (job.run_id, job.has_tile_references) != (run_id, has_references):
+            job = dataclasses.replace(job, run_id=run_id, has_tile_references=has_references)
             self._prepared = dataclasses.replace(self._prepared, job=job)
         return self._prepared.job
 

@@ -8,7 +8,6 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.system_limits import is_stored_in_memory, list_memory_limits
-from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.estimates import (
@@ -47,17 +46,10 @@ class AvailableResources(Resources, frozen=True):
 
 
 def measure_available_resources(output_directory: Path) -> AvailableResources:
-    """Return the free memory, and the disk space for output_directory.
-
-    A tile cache on the same file system counts as space: a run links to its files or evicts them.
-    """
+    """Return the free memory, and the disk space for output_directory."""
     memory_bytes, _, memory_source = min(list_memory_limits())
     directory = find_existing_ancestor(output_directory)
-    disk_bytes, device = shutil.disk_usage(directory).free, directory.stat().st_dev
-    with contextlib.suppress(FileNotFoundError):  # another run is evicting
-        for path in get_cache_directory().glob("entries/*/*.tiles"):
-            stat = path.stat()
-            disk_bytes += stat.st_size if stat.st_dev == device else 0
+    disk_bytes = shutil.disk_usage(directory).free
     return AvailableResources(
         memory_bytes, disk_bytes, memory_source, is_stored_in_memory(directory)
     )

@@ -15,7 +15,6 @@ from orbital_rebalancer.base.arrays import FloatArray, Ranges
 from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import start_verification
-from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.execution.job import Job
@@ -32,7 +31,6 @@ from orbital_rebalancer.records.log import (
     Plan,
     Succession,
 )
-from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.runs.fault_history import read_injected_faults, read_undamaged_tiles
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import wait_for_result
@@ -72,11 +70,11 @@ def list_intact_tiles(job: Job, satellite: int, directory: Path) -> Ranges:
     """Return the intact tiles of satellite's store in directory, without changing it."""
     pieces, _ = verify_store(
         DirectoryFiles(directory),
-        list_initial_ranges(job.initial_counts)[satellite],
-        compute_class_offsets(job.initial_counts).tolist(),
+        job.initial_ranges[satellite],
+        job.class_offsets,
         job.dataset.spec.record_byte_count,
         None,
-        False,
+        has_references=job.has_tile_references,
     )
     return merge_ranges(piece[:2] for piece in pieces)
 
@@ -124,7 +122,12 @@ def _list_absent_tiles(job: Job, log: StoppedLog, expected: dict[int, Ranges]) -
     selections = [TileSet(expected.get(owner, [])) for owner in range(len(job.initial_counts))]
     byte_count = job.dataset.spec.record_byte_count
     with start_verification(
-        log.directory, log.satellites, job.initial_counts, byte_count, selections
+        log.directory,
+        log.satellites,
+        job.initial_counts,
+        byte_count,
+        job.has_tile_references,
+        selections,
     ) as await_inventory:
         stores = await_inventory().stores
     return merge_ranges(

@@ -158,8 +158,7 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
         directories = map(host.directory.get_satellite_directory, satellites)
         shutil.rmtree(host.directory.satellites, ignore_errors=True)
         paths = [directory / get_segment_name(0) for directory in directories]
-        result = provision_segments(host.job.archive, satellites, paths)
-        checksum_sums = result.checksum_sums.sum(axis=0).tolist()
+        checksum_sums = provision_segments(host.job.archive, satellites, paths)
         gauges = {
             satellite: StoredGauge(host.job.build_initial_gauge(satellite), start_id)
             for satellite in satellites
@@ -209,7 +208,8 @@ def run_host(
     _prepare_stores(host, is_fresh)
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).
-    _ = job.initial_ranges, job.class_offsets, list(map(job.get_energy_model, host.satellites))
+    _ = job.archive, job.initial_ranges
+    _ = job.class_offsets, list(map(job.get_energy_model, host.satellites))
     if is_in_process:
         raise_for_stop(run_in_process(host, is_fresh, on_progress, tasks))
         return provisioning_wall_s

@@ -14,7 +14,9 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.files import replace_file, sync_path
+from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.records.store import (
+    CLIENT_STATE_PREFIX,
     FRAME_HEADER,
     JOURNAL_NAME,
     PART_PREFIX,
@@ -27,7 +29,7 @@ from orbital_rebalancer.records.store import (
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
-"""Bytes that corrupt_disk inverts in each file other than the journal and the parts."""
+"""Bytes that corrupt_disk inverts in each file other than the journal, parts and client state."""
 CORRUPT_FRAME_COUNT = 2
 """Records of each type that it damages in the journal."""
 
@@ -106,8 +108,13 @@ def replace_directory(directory: Path, old_copy: Path | None) -> None:
     sync_path(directory.parent)
 
 
-def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) -> None:
-    """Invert bytes of each file. The order in which tiles arrived does not affect which are hit."""
+def corrupt_directory(
+    directory: Path, record_byte_count: int, fault_id: str, has_references: bool = False
+) -> None:
+    """Invert bytes of each file. The order in which tiles arrived does not affect which are hit.
+
+    If has_references, segment 0 holds those.
+    """
     paths = _list_store_files(directory)
     repeats = _find_repeated_segments(directory, record_byte_count)
     damaged_records: dict[Path, dict[bytes, ByteArray]] = {}  # views, by their original bytes
@@ -120,8 +127,10 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
         else:
             if path in repeats.values():
                 damaged_records[path] = {record.tobytes(): record for record in records}
-            _corrupt_file(path.name, data, record_byte_count, fault_id)
-        with replace_file(path) as temporary_path:  # a hard link may lead into the cache
+            holds_references = has_references and path.name == get_segment_name(0)
+            row_byte_count = REFERENCE_BYTES if holds_references else record_byte_count
+            _corrupt_file(path.name, data, row_byte_count, fault_id)
+        with replace_file(path) as temporary_path:  # a copy of the store may be a hard link
             data.tofile(temporary_path)
     sync_path(directory)
 
@@ -151,7 +160,7 @@ def _find_repeated_segments(directory: Path, record_byte_count: int) -> dict[Pat
 
 
 def _corrupt_file(name: str, data: ByteArray, record_byte_count: int, fault_id: str) -> None:
-    if name.startswith(PART_PREFIX):  # which manifests share a file depends on restarts
+    if name.startswith((PART_PREFIX, CLIENT_STATE_PREFIX)):  # Their layout depends on restarts.
         data ^= 0xFF
         return
     is_journal = name == JOURNAL_NAME

@@ -31,7 +31,6 @@ from orbital_rebalancer.scenario.faults import (
     Fault,
 )
 from orbital_rebalancer.storage.disk import DirectoryDisk
-from orbital_rebalancer.storage.tile_store import TileStore
 
 FINAL_COPY_KEY = "final"
 """Names a copy of a directory from before the faults that were applied at the job's end."""
@@ -141,7 +140,8 @@ class DiskInjector:
             replace_directory(directory, None)
         elif fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
             copy_or_restore_directory(directory, copy_path)
-            corrupt_directory(directory, self._job.dataset.spec.record_byte_count, fault_id)
+            byte_count = self._job.dataset.spec.record_byte_count
+            corrupt_directory(directory, byte_count, fault_id, self._job.has_tile_references)
             intact = self._list_intact_tiles(satellite, directory)
             held = self._list_held_tiles(satellite, directory)
         else:  # a live process may write after the replacement
@@ -153,10 +153,9 @@ class DiskInjector:
 
     def _list_held_tiles(self, satellite: int, directory: Path) -> Ranges:
         """Return the tiles that a restart would find. It runs on a copy, since it may write."""
-        record_byte_count = self._job.dataset.spec.record_byte_count
         copy_path = self._directory.injector / "inspected-copy"
         with link_temporary_copy(directory, copy_path), closing(DirectoryDisk(copy_path)) as disk:
-            store = TileStore(disk, satellite, record_byte_count, lambda event: None)
+            store = self._job.build_tile_store(disk, satellite, lambda event: None)
             store.recover(self._job.initial_ranges[satellite], must_verify=True)
         return store.held
 

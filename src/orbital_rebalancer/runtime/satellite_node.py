@@ -65,10 +65,7 @@ class SatelliteNode:
         if not directory.exists():
             self._history.write(DiskDamaged(satellite, "replaced"))
         disk = self.DISK_TYPE(directory, self._report_disk_error)
-        record_byte_count = job.dataset.spec.record_byte_count
-        store = TileStore(
-            disk, satellite, record_byte_count, self.record_event, reports_damage=True
-        )
+        store = job.build_tile_store(disk, satellite, self.record_event, reports_damage=True)
         try:
             store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
         except OSError as error:

@@ -52,8 +52,6 @@ class CustodySimulation(OrbitSimulation):
         job_index, self._is_led_by_ground = _VARIANTS[seed % len(_VARIANTS)]
         super().__init__(seed * len(ORBIT_OVERRIDES) + job_index)
         self._rates |= CUSTODY_FAULT_RATES
-        records = self.job.archive.render_records(0, self.job.class_offsets[-1])
-        self._tile_ids = {record.tobytes(): tile_id for tile_id, record in enumerate(records)}
         self._step = 0
         self._due_faults: dict[int, list[tuple[str, Stored]]] = defaultdict(list)
         self._debited_epochs: dict[int, int] = {}
@@ -122,14 +120,12 @@ class CustodySimulation(OrbitSimulation):
         return {copy[0] for copy in self._locate_copies(self.satellites[satellite])}
 
     def _locate_copies(self, node: SimulatedSatellite) -> list[tuple[int, str, int]]:
-        """Return (tile id, file name, position) of each intact record, whatever the index says."""
-        size = self.job.dataset.spec.record_byte_count
+        """Return (tile id, file name, position) of each intact tile, whatever the index says."""
         return [
-            (self._tile_ids[record], name, position)
+            (tile_id, name, position)
             for name, data in node.disk.copy_files().items()
             if name.endswith(".tiles")
-            for position in range(0, len(data), size)
-            if (record := data[position : position + size]) in self._tile_ids
+            for tile_id, position in self.tile_locator.locate_tiles(name, data)
         ]
 
     def _inject_step_faults(self) -> None:

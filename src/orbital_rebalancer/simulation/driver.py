@@ -45,7 +45,6 @@ from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.storage.memory_log import MemoryLog
-from orbital_rebalancer.storage.tile_store import TileStore
 
 
 def split_history(events: list[HistoryEvent]) -> list[list[HistoryEvent]]:
@@ -104,8 +103,8 @@ class InProcessCluster(InProcessLoop):
 
     def start_satellite(self, satellite: int) -> SatelliteExecutor:
         """Return a new executor that has recovered from the disk of satellite."""
-        job, record_byte_count = self.job, self.job.dataset.spec.record_byte_count
-        store = TileStore(self.disks[satellite], satellite, record_byte_count, self.record_event)
+        job = self.job
+        store = job.build_tile_store(self.disks[satellite], satellite, self.record_event)
         store.recover(job.initial_ranges[satellite], must_verify=True)
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()

@@ -2,7 +2,6 @@
 
 from collections.abc import Container
 from functools import cache
-from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -11,6 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
+from orbital_rebalancer.datasets.provisioning import InitialSegments
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
@@ -18,7 +18,6 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-from orbital_rebalancer.records.tiles import get_stored_checksums
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
@@ -202,11 +201,8 @@ def build_planner(
 
 
 def render_initial_segments(job: Job) -> tuple[list[bytes], list[int]]:
-    """Return each satellite's initial segment, and each class's sum of checksums."""
-    render_records = job.archive.render_records
-    segments = [
-        b"".join(render_records(*tile_range).tobytes() for tile_range in ranges)
-        for ranges in job.initial_ranges
-    ]
-    classes = (render_records(*tile_range) for tile_range in pairwise(job.class_offsets))
-    return segments, [int(get_stored_checksums(records).sum()) for records in classes]
+    """Return each satellite's initial segment, and each class's sum of references."""
+    satellites = range(job.world.satellite_count)
+    results = map(InitialSegments(job.archive, satellites).build_segment, satellites)
+    segments, sums = zip(*results, strict=True)
+    return [references.tobytes() for references in segments], np.sum(sums, axis=0).tolist()

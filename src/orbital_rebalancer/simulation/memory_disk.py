@@ -186,7 +186,7 @@ class MemoryDisk:
             directory = Path(name)
             for file_name, data in self.copy_files().items():
                 (directory / file_name).write_bytes(data)
-            corrupt_directory(directory, record_byte_count, fault_id)
+            corrupt_directory(directory, record_byte_count, fault_id, has_references=True)
             self.replace_files({path.name: path.read_bytes() for path in directory.iterdir()})
 
     def add_bad_sector(self, name: str, position: int) -> None:

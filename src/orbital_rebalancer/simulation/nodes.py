@@ -23,7 +23,6 @@ from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.removal_audit import RemovalAudit
 from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
-from orbital_rebalancer.storage.tile_store import TileStore
 
 if TYPE_CHECKING:
     from orbital_rebalancer.simulation.simulator import Simulation
@@ -81,7 +80,7 @@ class SimulatedSatellite(SimulatedNode):
             self.disk,
             lambda: (node.disk for node in simulation.satellites),
             simulation.job.class_offsets[-1],
-            simulation.job.dataset.spec.record_byte_count,
+            simulation.tile_locator,
         )
         self.old_copies: list[dict[str, bytes]] = []
         self.is_disk_full = False
@@ -106,9 +105,7 @@ class SimulatedSatellite(SimulatedNode):
     def start(self) -> None:
         """Recover from the disk. That can crash too."""
         job, satellite = self.simulation.job, self.endpoint
-        store = self._store = TileStore(
-            self.disk, satellite, job.dataset.spec.record_byte_count, self.record_event
-        )
+        store = self._store = job.build_tile_store(self.disk, satellite, self.record_event)
         try:
             store.recover(job.initial_ranges[satellite], must_verify=True)
         except SimulatedCrashError:

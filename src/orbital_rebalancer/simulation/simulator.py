@@ -55,6 +55,7 @@ from orbital_rebalancer.simulation.nodes import (
     SimulatedSatellite,
 )
 from orbital_rebalancer.simulation.recovery import RecoveryMonitor
+from orbital_rebalancer.simulation.tile_locator import TileLocator
 from orbital_rebalancer.storage.memory_log import MemoryLog
 
 FAULT_EPOCH_COUNT = 8
@@ -128,6 +129,7 @@ class Simulation:
             [epoch for epoch in epochs if self.draw_fault("energy_overestimate")],
         )
         segments, checksum_sums = render_initial_segments(self.job)
+        self.tile_locator = TileLocator(self.job, segments)
         count = self.job.world.satellite_count
         self.events: list[HistoryEvent] = [HostStarted(FORMAT_VERSION, 0, 0, count, checksum_sums)]
         self.satellites = [SimulatedSatellite(self, index) for index in range(count)]

@@ -1,23 +1,36 @@
 """A store's segment files. Each sync and each removal is recorded, for the checker."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
-from orbital_rebalancer.base.ranges import count_tiles
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.ranges import count_tiles, list_tile_ids
 from orbital_rebalancer.base.scratch import allocate_transient
 from orbital_rebalancer.base.sectors import read_sectors
 from orbital_rebalancer.records.history import HistoryEvent, SegmentRemoved, SegmentSynced
+from orbital_rebalancer.records.references import (
+    REFERENCE,
+    REFERENCE_BYTES,
+    TileRenderer,
+    build_references,
+    compute_digests,
+    identify_references,
+)
 from orbital_rebalancer.records.store import (
     SEGMENTS_PER_EPOCH,
     SegmentAdded,
     get_segment_name,
     list_segments,
 )
-from orbital_rebalancer.records.tiles import identify_records, list_id_runs
+from orbital_rebalancer.records.tiles import (
+    CHECKSUM_BYTES,
+    identify_records,
+    list_id_runs,
+    verify_records,
+)
 from orbital_rebalancer.storage.disk import Disk
 
 _BLOCK_BYTES = 2**18
@@ -30,7 +43,7 @@ class SegmentContents(NamedTuple):
 
 
 class SegmentFiles:
-    """Every method may raise OSError."""
+    """Every method may raise OSError. If render_tiles is given, segment 0 holds references."""
 
     def __init__(
         self,
@@ -38,7 +51,11 @@ class SegmentFiles:
         satellite: int,
         record_byte_count: int,
         record_event: Callable[[HistoryEvent], None],
+        render_tiles: TileRenderer | None = None,
     ) -> None:
+        self._render_tiles = render_tiles
+        self.initial_ranges: Ranges = []
+        """The tiles of segment 0, in their order."""
         self._disk = disk
         self._satellite = satellite
         self._record_byte_count = record_byte_count
@@ -66,26 +83,84 @@ class SegmentFiles:
     def append_records(self, segment: int, records: ByteArray) -> None:
         self._disk.append(get_segment_name(segment), records.reshape(-1).data)
 
-    def read_records(self, segment: int, position: int, records: ByteArray) -> int:
-        """Fill records from record position on, and return how many of them the file has."""
-        size, read = (
-            self._record_byte_count,
-            partial(self._disk.read_into, get_segment_name(segment)),
-        )
-        return read_sectors(read, position * size, records.reshape(-1).data).byte_count // size
+    def holds_references(self, segment: int) -> bool:
+        return segment == 0 and self._render_tiles is not None
+
+    def get_row_byte_count(self, segment: int) -> int:
+        """Return the size of one tile in segment."""
+        return REFERENCE_BYTES if self.holds_references(segment) else self._record_byte_count
+
+    def _read_rows(self, segment: int, position: int, rows: ByteArray) -> None:
+        """Fill rows from row position on. Those that the file lacks are zero, and so corrupt."""
+        read, size = partial(self._disk.read_into, get_segment_name(segment)), rows.shape[1]
+        count = read_sectors(read, position * size, rows.data.cast("B")).byte_count // size
+        if count < len(rows):
+            rows[count:] = 0
+
+    def read_tiles(
+        self, tile_ids: IntArray, parts: Sequence[tuple[int, int, int, int]]
+    ) -> tuple[ByteArray, BoolArray]:
+        """Return the records of tile_ids, and which of them are intact.
+
+        Each part is (segment, position in it, first index, stop index) of a run of tile_ids.
+        """
+        references = np.zeros(len(tile_ids), REFERENCE)
+        rows, stored_parts = references.view(np.uint8).reshape(-1, REFERENCE_BYTES), []
+        for segment, position, first, stop in parts:
+            if self.holds_references(segment):
+                self._read_rows(segment, position, rows[first:stop])
+            else:
+                stored_parts.append((segment, position, first, stop))
+        (referenced,) = references.nonzero()
+        if len(referenced) == len(tile_ids) > 0:
+            return self._resolve_references(tile_ids, references)
+        size, is_intact = self._record_byte_count, np.zeros(len(tile_ids), bool)
+        records = allocate_transient(len(tile_ids) * size).reshape(-1, size)
+        for segment, position, first, stop in stored_parts:
+            self._read_rows(segment, position, records[first:stop])
+            is_intact[first:stop] = True
+        is_intact &= verify_records(records, tile_ids)
+        if len(referenced):
+            resolved = self._resolve_references(tile_ids[referenced], references[referenced])
+            records[referenced], is_intact[referenced] = resolved
+        return records, is_intact
+
+    def _resolve_references(
+        self, tile_ids: IntArray, references: RecordArray
+    ) -> tuple[ByteArray, BoolArray]:
+        """Return the records of tile_ids, and whether references name exactly these pixels."""
+        assert self._render_tiles is not None
+        records = self._render_tiles(tile_ids)
+        digests = compute_digests(records[:, :-CHECKSUM_BYTES])
+        return records, build_references(tile_ids, digests) == references
+
+    def verify_references(self, position: int, tile_ids: IntArray) -> BoolArray:
+        """Return which references from position on imply tile_ids. This renders no tile."""
+        rows = np.empty((len(tile_ids), REFERENCE_BYTES), np.uint8)
+        self._read_rows(0, position, rows)
+        return np.asarray(identify_references(rows.view(REFERENCE)) == tile_ids)
 
     def _read_blocks(self, segment: int, record_count: int) -> Iterator[tuple[slice, ByteArray]]:
-        size = self._record_byte_count
+        """Yield the first record_count records. A corrupt reference gives a corrupt record."""
+        size, initial_ids = self._record_byte_count, None
+        if self.holds_references(segment):
+            initial_ids = list_tile_ids([(0, 0), *self.initial_ranges])[:record_count]
+            record_count = len(initial_ids)
         for start in range(0, record_count, self.block_record_count):
             count = min(self.block_record_count, record_count - start)
-            records = allocate_transient(count * size).reshape(count, size)
-            records[self.read_records(segment, start, records) :] = 0
-            yield slice(start, start + count), records
+            rows = slice(start, start + count)
+            if initial_ids is None:
+                records = allocate_transient(count * size).reshape(count, size)
+                self._read_rows(segment, start, records)
+            else:
+                records, is_intact = self.read_tiles(initial_ids[rows], [(0, start, 0, count)])
+                records[~is_intact] = 0
+            yield rows, records
 
     def identify_tiles(self, segment: int) -> SegmentContents:
         """Read segment without the help of an index."""
         byte_count = self._disk.get_size(get_segment_name(segment))
-        tile_ids = np.empty(byte_count // self._record_byte_count, np.int64)
+        tile_ids = np.full(byte_count // self.get_row_byte_count(segment), -1)
         for rows, records in self._read_blocks(segment, len(tile_ids)):
             tile_ids[rows] = identify_records(records)
         return SegmentContents(tile_ids, byte_count)
@@ -101,7 +176,7 @@ class SegmentFiles:
         self._disk.rewrite_file(get_segment_name(segment))
 
     def count_records(self, segment: int) -> int:
-        return self._disk.get_size(get_segment_name(segment)) // self._record_byte_count
+        return self._disk.get_size(get_segment_name(segment)) // self.get_row_byte_count(segment)
 
     def sync_segment(self, record: SegmentAdded) -> bool:
         """Make record.segment durable, and return whether it reads back as record describes it.

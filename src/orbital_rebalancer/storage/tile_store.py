@@ -16,7 +16,6 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
-from orbital_rebalancer.base.scratch import allocate_transient
 from orbital_rebalancer.records.history import (
     Deleted,
     DiskDamaged,
@@ -25,6 +24,7 @@ from orbital_rebalancer.records.history import (
     Recovered,
     Stored,
 )
+from orbital_rebalancer.records.references import TileRenderer
 from orbital_rebalancer.records.store import (
     SEGMENTS_PER_EPOCH,
     SELF_TEST_NAME,
@@ -55,6 +55,9 @@ class TileStore:
 
     If reports_damage, Recovered events carry the evidence of unrecorded disk faults. The
     simulator records all of its faults, and there the evidence would excuse a missing sync.
+
+    If render_tiles is given, segment 0 holds references. The store returns a rendered tile only
+    if its reference is intact, so damage to that segment destroys tiles as in any other.
     """
 
     def __init__(
@@ -64,15 +67,15 @@ class TileStore:
         record_byte_count: int,
         record_event: Callable[[HistoryEvent], None],
         reports_damage: bool = False,
+        render_tiles: TileRenderer | None = None,
     ) -> None:
         self.disk = disk
         self._journal = Journal(disk)
-        self._files = SegmentFiles(disk, satellite, record_byte_count, record_event)
+        self._files = SegmentFiles(disk, satellite, record_byte_count, record_event, render_tiles)
         self._satellite = satellite
         self._record_byte_count = record_byte_count
         self._record_event = record_event
         self._reports_damage = reports_damage
-        self._initial_ranges: Ranges = []
         self._is_open = False
         self._index = TileIndex([])
         self._scrubbed_byte_count = 0
@@ -84,11 +87,11 @@ class TileStore:
 
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index. If must_verify, read every tile."""
-        self._initial_ranges, self._is_open, self._staged = initial_ranges, False, None
+        self._files.initial_ranges, self._is_open, self._staged = initial_ranges, False, None
         self.held = []
         has_lost_segments = self._rebuild_index()
         indexed = self._index.ranges
-        self.held = self._find_intact(indexed) if must_verify else indexed
+        self.held = self._find_intact(indexed, must_render=False) if must_verify else indexed
         self._is_open = True
         has_damage = self.held != indexed or self._journal.has_damage
         self._record_recovery(has_damage, self._index.group_ranges())
@@ -102,7 +105,7 @@ class TileStore:
         self.disk.open_directory()
         journal, index, buffer = (
             Journal(self.disk),
-            TileIndex(self._initial_ranges),
+            TileIndex(self._files.initial_ranges),
             TransferBuffer(),
         )
         account = self.account
@@ -160,7 +163,7 @@ class TileStore:
             self._record_event(DiskDamaged(self._satellite, "replaced"))
         had_tiles = bool(self.held)
         try:
-            self.recover(self._initial_ranges, must_verify=True)
+            self.recover(self._files.initial_ranges, must_verify=True)
         except OSError:
             if had_tiles:  # the next report lists them as lost
                 self._record_recovery(has_bad_tiles=True)
@@ -282,7 +285,11 @@ class TileStore:
 
     def _reread_tiles(self) -> None:
         set_aside = subtract_ranges(self._index.ranges, self.held)
-        if set_aside and (found := self._find_intact(set_aside)) and self.verify_disk():
+        if (
+            set_aside
+            and (found := self._find_intact(set_aside, must_render=True))
+            and self.verify_disk()
+        ):
             self.held = merge_ranges(self.held + found)
             self._record_recovery(has_bad_tiles=True)
 
@@ -314,7 +321,8 @@ class TileStore:
             self._record_recovery(has_bad_tiles=False)
             self._remove_released_segments()
         # A record that is corrupt, or that another program has yet to write, may be any tile.
-        is_whole = 0 < byte_count == self._record_byte_count * np.count_nonzero(tile_ids >= 0)
+        intact_count = np.count_nonzero(tile_ids >= 0)
+        is_whole = 0 < byte_count == intact_count * self._files.get_row_byte_count(segment)
         is_surplus = is_whole or (is_settled and not subtract_ranges(owned, self.held))
         is_surplus &= segment not in self._index.segments
         if is_surplus and not subtract_ranges(expected, self.held):
@@ -445,32 +453,40 @@ class TileStore:
             self.held = merge_ranges(self.held + added.ranges)
         return True
 
-    def _find_intact(self, ranges: Ranges) -> Ranges:
-        """Return the tiles in ranges whose indexed copy verifies."""
+    def _find_intact(self, ranges: Ranges, must_render: bool) -> Ranges:
+        """Return the tiles in ranges whose indexed copy verifies.
+
+        Unless must_render, a reference is not compared with its pixels, which every read does.
+        """
         present, step = set(self._files.list_segments()), self._files.block_record_count
-        stored = merge_ranges(row[:2] for row in self._index.extents if row.segment in present)
-        candidates = intersect_ranges(ranges, stored)
+        stored: Ranges = []
+        referenced: Ranges = []
+        for bounds in ranges:
+            for first, stop, segment, position, _ in self._index.find_extents(*bounds):
+                if segment in present and self._files.holds_references(segment):
+                    tile_ids = np.arange(first, stop)
+                    is_intact = self._files.verify_references(position, tile_ids)
+                    (stored if must_render else referenced).extend(
+                        list_id_runs(tile_ids[is_intact])
+                    )
+                elif segment in present:
+                    stored.append((first, stop))
+        candidates = merge_ranges(stored)
         damaged = [
             bounds
             for first, stop in candidates
             for start in range(first, stop, step)
             for bounds in self._read_verified([(start, min(start + step, stop))])[1]
         ]
-        return subtract_ranges(candidates, merge_ranges(damaged))
+        return merge_ranges(referenced + subtract_ranges(candidates, merge_ranges(damaged)))
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
-        size = self._record_byte_count
-        records = allocate_transient(count_tiles(ranges) * size).reshape(-1, size)
-        is_read, row = np.zeros(len(records), bool), 0
+        parts, row = [], 0
         for first, stop in ranges:
             for low, high, segment, position, _ in self._index.find_extents(first, stop):
-                start = row + low - first
-                count = self._files.read_records(
-                    segment, position, records[start : row + high - first]
-                )
-                is_read[start : start + count] = True
+                parts.append((segment, position, row + low - first, row + high - first))
             row += stop - first
         tile_ids = list_tile_ids(ranges)
-        is_intact = verify_records(records, tile_ids) & is_read
-        return records, merge_ranges(list_id_runs(tile_ids[~is_intact]))
+        records, is_intact = self._files.read_tiles(tile_ids, parts)
+        return records, [] if is_intact.all() else merge_ranges(list_id_runs(tile_ids[~is_intact]))

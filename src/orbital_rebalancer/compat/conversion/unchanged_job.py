@@ -126,7 +126,7 @@ def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
         return
     for satellite in np.flatnonzero(job.initial_counts.sum(axis=1)).tolist():
         path = directory.get_satellite_directory(satellite) / get_segment_name(0)
-        expected = next(job.archive.render_segment(satellite)).tobytes()
+        expected = next(job.archive.render_chunks(job.archive.list_tiles(satellite))).tobytes()
         if path.exists() and path.read_bytes().startswith(expected):
             return  # Disk faults may have damaged the other stores.
     yield _describe_changed_inputs(job, "the tiles", "data.source")
