@@ -18,6 +18,7 @@ from orbital_rebalancer.base.engines import Engine, parse_engine, require_suppor
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.compat.conversion.relocation import read_run_scenario
 from orbital_rebalancer.experiments.compare import run_comparison
+from orbital_rebalancer.experiments.forecast_grid import forecast_sweep
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
@@ -201,10 +202,15 @@ def sweep(
     job_count: int | None = None,
     keep_runs: bool = False,
     engine: Engine | None = None,
+    forecast: bool = False,
 ) -> SweepResult:
-    """Run every combination of the values in vary, which maps dotted keys to their values."""
+    """Run every combination of the values in vary, which maps dotted keys to their values.
+
+    If forecast, predict each combination as plan does, and run none.
+    """
     options = _build_options(output, job_count, keep_runs, engine)
-    summary = run_sweep(_resolve_scenario(scenario), vary, seeds, vary_start_time, options)
+    execute_sweep = forecast_sweep if forecast else run_sweep
+    summary = execute_sweep(_resolve_scenario(scenario), vary, seeds, vary_start_time, options)
     return SweepResult(summary["directory"], summary["status_counts"], summary)
 
 

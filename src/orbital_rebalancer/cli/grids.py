@@ -78,6 +78,14 @@ SWEEP_COLUMNS = (
     "min_class_recall",
     "moved_tile_count",
 )
+FORECAST_COLUMNS = (
+    "status",
+    "reaches_target",
+    "predicted_mission_time_s",
+    "predicted_round_count",
+    "moved_tile_count",
+    "energy_wh",
+)
 BOUND_PREFIXES = {"exact": "", "lower": ">= ", "upper": "<= ", "unknown": "? "}
 
 
@@ -159,12 +167,16 @@ def sweep_keys(
     shard: ShardOption = "0/1",
     keep_runs: KeepRunsOption = False,
     engine: EngineOption = None,
+    forecast: Annotated[
+        bool, typer.Option("--forecast", help="Predict each run as `plan` does, and run none.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Run a grid of settings into one table. Repeat the command to resume it."""
     if not vary and seeds is None:
         raise InputError("sweep needs --vary KEY=V1,V2 or --seeds.")
 
+    from orbital_rebalancer.experiments.forecast_grid import forecast_sweep
     from orbital_rebalancer.experiments.sweep import parse_axes, run_sweep
     from orbital_rebalancer.scenario.loader import load_scenario, remove_variant_keys
 
@@ -174,11 +186,15 @@ def sweep_keys(
     )
     axes = parse_axes(vary or ())
     options = _build_options(output, jobs, shard, keep_runs, engine, overrides)
-    sweep = run_sweep(scenario, axes, seeds, not fixed_start, options)
+    sweep = (forecast_sweep if forecast else run_sweep)(
+        scenario, axes, seeds, not fixed_start, options
+    )
     if as_json:
         print_json(sweep)
     else:
-        columns = list(dict.fromkeys([*axes, "seed", *SWEEP_COLUMNS]))
+        columns = list(
+            dict.fromkeys([*axes, "seed", *(FORECAST_COLUMNS if forecast else SWEEP_COLUMNS)])
+        )
         print_table(columns, ([row.get(name) for name in columns] for row in sweep["runs"]))
         for point, conclusion in sweep["conclusions"].items():
             print(f"{point}: {conclusion}" if point else conclusion)
@@ -228,6 +244,10 @@ def _describe_result(result: "CellResult") -> str:
     detail = result.summary.get("reason", "")
     if result.status == "reached":
         detail = f"{result.summary['mission_time_s']:,.0f} s"
+    elif (
+        time_s := result.summary.get("predicted_mission_time_s")
+    ) and result.status == "predicted":
+        detail = f"{time_s:,.0f} s"
     return f"{format_labels(result.cell.labels)}: {result.status}, {detail}"
 
 
@@ -268,9 +288,9 @@ def _finish_grid(grid: dict[str, Any]) -> None:
     for row in grid["runs"]:
         path = grid["directory"] / "runs" / row["run_id"]
         if row["status"] in ("failed", "violated"):
-            print_message(f"{row['status']}: {path}")
+            print_message(f"{row['status']}: {path if path.exists() else row['reason']}")
             exit_statuses.add(EXIT_FAILURE)
-        elif (row["status"], row["verdict"]) == ("reached", "incomplete"):
+        elif (row["status"], row.get("verdict")) == ("reached", "incomplete"):
             print_message(f"incomplete: {path}")
             exit_statuses.add(EXIT_INCOMPLETE)
     raise typer.Exit(min(exit_statuses, default=0))

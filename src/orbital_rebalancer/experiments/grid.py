@@ -76,7 +76,10 @@ class CellResult:
     cell: Cell
     directory: Path
     status: str
-    """reached, missed, infeasible, violated (check failed), failed (no result) or pending."""
+    """reached, missed, infeasible, violated (check failed), failed (no result) or pending.
+
+    A cell of a forecast is predicted instead of reached or missed.
+    """
     summary: dict[str, Any]
     violation_count: int | None = None
     verdict: str | None = None
@@ -115,19 +118,7 @@ def run_grid(
     if options.engine is not None:
         for cell in cells:
             require_supported_log(options.engine, cell.scenario.cluster.etcd_endpoints)
-    with enter_stage("Hashing the inputs"):
-        run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
-    keys = [*options.overridden_keys, *cells[0].labels]
-    require_used_keys(keys, (cell.scenario for cell in cells))
-    _require_applied_overrides(options.overridden_keys, scenario, cells)
-    directory = options.output_directory or _get_default_directory(kind, run_ids)
-    try:
-        _require_own_directory(directory, kind)
-    except InputError:
-        if not os.access(get_grid_lock_path(directory), os.W_OK):
-            raise
-        with lock_grid(directory):  # Another shard may have been writing the first manifest.
-            _require_own_directory(directory, kind)
+    directory, run_ids = prepare_grid(kind, scenario, cells, options)
     results = [
         read_cell_result(cell, path)
         if is_cell_current(cell.scenario, path := directory / "runs" / run_id, options.keep_runs)
@@ -159,6 +150,26 @@ def run_grid(
                 "to archive that run and run its cell again."
             )
     return directory, results
+
+
+def prepare_grid(
+    kind: str, scenario: Scenario, cells: Sequence[Cell], options: GridOptions
+) -> tuple[Path, list[str]]:
+    """Validate the keys and the output directory. Return that directory and each cell's run id."""
+    with enter_stage("Hashing the inputs"):
+        run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
+    keys = [*options.overridden_keys, *cells[0].labels]
+    require_used_keys(keys, (cell.scenario for cell in cells))
+    _require_applied_overrides(options.overridden_keys, scenario, cells)
+    directory = options.output_directory or _get_default_directory(kind, run_ids)
+    try:
+        _require_own_directory(directory, kind)
+    except InputError:
+        if not os.access(get_grid_lock_path(directory), os.W_OK):
+            raise
+        with lock_grid(directory):  # Another shard may have been writing the first manifest.
+            _require_own_directory(directory, kind)
+    return directory, run_ids
 
 
 def write_manifest(
@@ -262,7 +273,7 @@ def _record_infeasible(result: CellResult, reason: str) -> CellResult:
 
 
 def _select_pending(results: Sequence[CellResult], options: GridOptions) -> deque[int]:
-    """Return this shard's unfinished cells, seed by seed so that they share cached tiles."""
+    """Return this shard's unfinished cells, seed by seed."""
     # Sorting by hash within a seed gives every shard a similar mix of slow and fast settings.
     indices = sorted(
         range(len(results)),

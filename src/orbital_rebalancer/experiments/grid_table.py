@@ -17,12 +17,16 @@ from orbital_rebalancer.scenario.tables import write_table
 Row = dict[str, Any]
 
 
+def format_label_values(labels: Row) -> Row:
+    return {
+        name: format_value(value) if isinstance(value, tuple) else value
+        for name, value in labels.items()
+    }
+
+
 def build_result_row(result: CellResult) -> Row:
     """Return the cell's labels, its status and the scalar values of its summary."""
-    row: Row = {
-        name: format_value(value) if isinstance(value, tuple) else value
-        for name, value in result.cell.labels.items()
-    }
+    row = format_label_values(result.cell.labels)
     row |= {"status": result.status, "violation_count": result.violation_count}
     row["verdict"] = result.verdict
     for name, value in result.summary.items():

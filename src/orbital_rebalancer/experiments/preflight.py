@@ -57,7 +57,7 @@ def find_infeasibility(scenario: Scenario, directory: Path, error: Exception) ->
     return str(error) if report.get("reason") == str(error) else None
 
 
-def _print_notices(cells: Sequence[tuple[Labels, Scenario]], reports: dict[int, Report]) -> None:
+def print_notices(cells: Sequence[tuple[Labels, Scenario]], reports: dict[int, Report]) -> None:
     """Print each distinct notice once, with its settings unless all valid settings have it."""
     valid_settings, settings_by_notice = set(), dict[str, dict[str, None]]()
     for index, report in sorted(reports.items()):
@@ -70,14 +70,35 @@ def _print_notices(cells: Sequence[tuple[Labels, Scenario]], reports: dict[int, 
         print(f"Notice{scope}: {notice}", file=sys.stderr, flush=True)
 
 
+def require_usable_cells(
+    cells: Sequence[tuple[Labels, Scenario]],
+    are_pending: Sequence[bool],
+    reports: dict[int, Report],
+) -> None:
+    """Raise InputError if one of reports, which are by cell index, must stop the whole grid.
+
+    A cell with an InputError is infeasible if other numbers alone make it valid. Otherwise it
+    names a bad file, module or policy, and this raises InputError, as it does if no cell is valid.
+    """
+    valid_texts = {
+        _format_text_labels(labels)
+        for index, (labels, _) in enumerate(cells)
+        if not are_pending[index] or reports.get(index, {}).get("valid")
+    }
+    for index, report in sorted(reports.items()):
+        labels = cells[index][0]
+        is_refused = not valid_texts or (
+            report.get("is_input_error") and _format_text_labels(labels) not in valid_texts
+        )
+        if reason := report.get("shortfall") or (is_refused and report.get("reason")):
+            raise InputError(f"{format_labels(labels)}: {reason}")
+
+
 def validate_cells(
     cells: Sequence[tuple[Labels, Scenario]], are_pending: Sequence[bool], directory: Path
 ) -> tuple[list[str | None], int]:
     """Validate one pending seed of each setting, or all if that one is invalid. Return why each
     cell is infeasible, or None, and how many of the largest run fit on this machine.
-
-    A cell with an InputError is infeasible if other numbers alone make it valid. Otherwise it
-    names a bad file, module or policy, and this raises InputError, as it does if no cell is valid.
     """
     settings: dict[str, list[int]] = {}
     for index in itertools.compress(range(len(cells)), are_pending):
@@ -96,19 +117,8 @@ def validate_cells(
             for index in rest
         ]
     )
-    valid_texts = {
-        _format_text_labels(labels)
-        for index, (labels, _) in enumerate(cells)
-        if not are_pending[index] or reports.get(index, {}).get("valid")
-    }
-    for index, report in sorted(reports.items()):
-        labels = cells[index][0]
-        is_refused = not valid_texts or (
-            report.get("is_input_error") and _format_text_labels(labels) not in valid_texts
-        )
-        if reason := report.get("shortfall") or (is_refused and report.get("reason")):
-            raise InputError(f"{format_labels(labels)}: {reason}")
-    _print_notices(cells, reports)
+    require_usable_cells(cells, are_pending, reports)
+    print_notices(cells, reports)
     available, process_limits = measure_available_resources(directory), list_process_limits()
     fitting_counts = []
     for report in (report for report in reports.values() if report["valid"]):

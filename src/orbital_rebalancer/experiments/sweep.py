@@ -57,6 +57,33 @@ def run_sweep(
     options: GridOptions | None = None,
 ) -> dict[str, Any]:
     """Run every combination of the axes' values, for each of seeds or the scenario's own seed."""
+    cells = build_cells(scenario, axes, seeds, vary_start_time)
+    directory, results = run_grid(
+        "sweep", scenario, cells, options or GridOptions(), [RESULTS_FILE]
+    )
+    rows = [build_result_row(result) for result in results]
+    with lock_grid(directory):
+        write_manifest("sweep", directory, results, [RESULTS_FILE])
+        write_rows(directory / RESULTS_FILE, rows)
+    conclusions = {
+        point: f"{ranking.headline} {ranking.explanation}"
+        for point, ranking in rank_sweep(rows, list(_normalize_axis_names(axes))).items()
+    }
+    return {
+        "directory": directory,
+        "status_counts": count_statuses(rows),
+        "conclusions": conclusions,
+        "warnings": list_warnings(results),
+        "runs": rows,
+    }
+
+
+def build_cells(
+    scenario: Scenario,
+    axes: Mapping[str, Any],
+    seeds: str | Iterable[int] | None,
+    vary_start_time: bool,
+) -> list[Cell]:
     axes = _normalize_axis_names(axes)
     if seeds is not None and "seed" in axes:
         raise InputError("the seed is given twice: as seeds and as an axis.")
@@ -78,24 +105,7 @@ def run_sweep(
                     setting, setting.seed if seed is None else seed, vary_start_time
                 )
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
-    directory, results = run_grid(
-        "sweep", scenario, cells, options or GridOptions(), [RESULTS_FILE]
-    )
-    rows = [build_result_row(result) for result in results]
-    with lock_grid(directory):
-        write_manifest("sweep", directory, results, [RESULTS_FILE])
-        write_rows(directory / RESULTS_FILE, rows)
-    conclusions = {
-        point: f"{ranking.headline} {ranking.explanation}"
-        for point, ranking in rank_sweep(rows, list(axes)).items()
-    }
-    return {
-        "directory": directory,
-        "status_counts": count_statuses(rows),
-        "conclusions": conclusions,
-        "warnings": list_warnings(results),
-        "runs": rows,
-    }
+    return cells
 
 
 def _normalize_axis_names(axes: Mapping[str, Any]) -> dict[str, Any]:

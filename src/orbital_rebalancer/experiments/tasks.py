@@ -3,6 +3,8 @@
 import os
 import pickle
 import sys
+import traceback
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,14 +17,15 @@ from orbital_rebalancer.base.errors import (
     UserCodeError,
     translate_file_errors,
 )
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker, map_in_workers
 from orbital_rebalancer.compat.conversion.resume import convert_and_resume
 from orbital_rebalancer.experiments.cells import execute_cell
+from orbital_rebalancer.experiments.preflight import Report
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
 from orbital_rebalancer.runs.check import build_check_report
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.outputs import format_json
-from orbital_rebalancer.runs.plan import build_plan_report
+from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.runs.outputs import format_json, write_json
+from orbital_rebalancer.runs.plan import build_plan_report, load_policy_forecast
 from orbital_rebalancer.runs.resources import prepare_run
 from orbital_rebalancer.runs.run import run_scenario
 from orbital_rebalancer.runs.validate import validate_inputs
@@ -46,12 +49,13 @@ def serve_task(task_descriptor: int) -> None:
         outcome_file.write(format_json(outcome))
 
 
-def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
+def _examine_setting(examine: Callable[[Inputs], Report], scenario: Scenario) -> Report:
+    """Return examine's report, or one that says why scenario is not valid."""
     try:
         validate_scenario(scenario)
-        return validate_inputs(load_inputs(scenario), directory)
-    except UserCodeError:
-        return {"valid": False}
+        return examine(load_inputs(scenario))
+    except UserCodeError as error:
+        return {"valid": False, "error": str(error)}
     except (ResourceError, UnusableFileError) as error:
         return {"valid": False, "shortfall": str(error)}
     except (InputError, InfeasibleError) as error:
@@ -61,7 +65,29 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
             "is_input_error": isinstance(error, InputError),
         }
     except Exception:  # The cell's run fails in the same way, and keeps the traceback.
-        return {"valid": False}
+        return {"valid": False, "error": traceback.format_exc()}
+
+
+def _forecast_settings(scenarios: Sequence[Scenario], directory: Path, job_count: int) -> None:
+    """Write each scenario's report to INDEX.json in directory, from a process of its own."""
+
+    def forecast_inputs(inputs: Inputs) -> Report:
+        return {"valid": True, "forecast": load_policy_forecast(inputs), "notices": inputs.notices}
+
+    def forecast_unclaimed(_: int) -> None:
+        for index, scenario in enumerate(scenarios):
+            try:
+                (directory / f"{index}.claim").touch(exist_ok=False)
+            except FileExistsError:
+                continue
+            try:
+                report = call_in_worker(partial(_examine_setting, forecast_inputs, scenario))
+            except WorkerExitError as error:
+                report = {"valid": False, "error": str(error)}
+            write_json(directory / f"{index}.json", report, is_durable=False)
+
+    worker_count = min(job_count, len(scenarios))
+    map_in_workers(forecast_unclaimed, range(worker_count), worker_count)
 
 
 @translate_file_errors()
@@ -69,8 +95,11 @@ def _execute_task(task: Task) -> Any:
     path = Path(task.path)
     match task.name:
         case "validate":
-            validate = partial(_validate_setting, directory=path)
+            validate = partial(_examine_setting, partial(validate_inputs, output_directory=path))
             return map_in_workers(validate, task.scenarios, MAX_VALIDATION_WORKER_COUNT)
+        case "forecast":
+            _forecast_settings(task.scenarios, path, **task.options)
+            return None
         case "plan":
             return build_plan_report(load_inputs(task.scenarios[0]))
         case "plan_and_save":

@@ -27,7 +27,15 @@ from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 
 TaskName = Literal[
-    "validate", "plan", "plan_and_save", "run", "resume", "check", "run_cell", "run_and_keep_cell"
+    "validate",
+    "forecast",
+    "plan",
+    "plan_and_save",
+    "run",
+    "resume",
+    "check",
+    "run_cell",
+    "run_and_keep_cell",
 ]
 TASK_MODULE = "orbital_rebalancer.experiments.tasks"
 POLL_INTERVAL_S = 0.05
@@ -45,7 +53,7 @@ class Task(msgspec.Struct, frozen=True):
     name: TaskName
     scenarios: Sequence[Scenario]
     path: str
-    """The output directory, or the moves file of plan_and_save."""
+    """The output directory, the moves file of plan_and_save, or where forecast puts its reports."""
     options: dict[str, Any] = {}
     """Keyword arguments of the task's function."""
 

@@ -27,7 +27,7 @@ from orbital_rebalancer.report.grid_data import (
 from orbital_rebalancer.report.grid_figures import ENERGY, MOVED_SHARE, TIME
 from orbital_rebalancer.report.scenario_text import format_shared_settings
 from orbital_rebalancer.report.style import Drawing, render_figures
-from orbital_rebalancer.runs.outputs import MANIFEST_FILE, read_json
+from orbital_rebalancer.runs.outputs import read_grid_manifest, read_json
 
 POINT_CAPTION = (
     "Each marker is one run. An arrow marks a run that missed its target, so that its time is a "
@@ -45,7 +45,7 @@ CURVE_CAPTION = (
 
 def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
     """Return the report of the runs that have finished so far."""
-    manifest = read_json(directory / MANIFEST_FILE)
+    manifest = read_grid_manifest(directory)
     runs = read_grid_runs(directory, manifest["cells"])
     axes = list_axes(runs)
     plotted = [

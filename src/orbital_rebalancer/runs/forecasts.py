@@ -5,8 +5,8 @@ max_epoch_count for a large fleet, since it only estimates the resources.
 """
 
 import gc
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
@@ -27,6 +27,11 @@ from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.outputs import read_json, write_json
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.planning.forecast import Forecast
+
+_Values = TypeVar("_Values")
 
 
 class ForecastSummary(msgspec.Struct, frozen=True):
@@ -56,13 +61,7 @@ def load_forecast(
     Call it in a worker process, because the heap keeps its peak size afterwards.
     """
 
-    def compute_summary() -> ForecastSummary:
-        from orbital_rebalancer.planning.forecast import forecast_run
-
-        retain_heap()
-        gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
-        planner = Planner(scenario, world, label_counts, class_names, profile)
-        forecast = forecast_run(planner, **options)
+    def summarize_forecast(forecast: "Forecast") -> ForecastSummary:
         return ForecastSummary(
             forecast.mission_time_s,
             forecast.interval_s,
@@ -73,6 +72,30 @@ def load_forecast(
             tuple(phase.algorithm for phase in forecast.phases),
             forecast.time_use._asdict(),
         )
+
+    job = scenario, world, label_counts, class_names, profile
+    return load_forecast_values(summarize_forecast, ForecastSummary, *job, **options)
+
+
+def load_forecast_values(
+    select_values: Callable[["Forecast"], _Values],
+    values_type: type[_Values],
+    scenario: Scenario,
+    world: World,
+    label_counts: IntArray,
+    class_names: Sequence[str],
+    profile: JobProfile,
+    **options: Any,
+) -> _Values:
+    """Like load_forecast, for the result of select_values, whose name is part of the cache key."""
+
+    def compute_summary() -> _Values:
+        from orbital_rebalancer.planning.forecast import forecast_run
+
+        retain_heap()
+        gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
+        planner = Planner(scenario, world, label_counts, class_names, profile)
+        return select_values(forecast_run(planner, **options))
 
     planner = scenario.planner
     if any(map(is_import_path, (planner.policy, planner.predictor, scenario.training.algorithm))):
@@ -88,11 +111,11 @@ def load_forecast(
     settings = describe_settings(scenario) | {"planner.pilot": None}  # profile has its result
     inputs = settings, table_hashes, label_counts.tolist(), list(map(ascii, class_names)), profile
     key = xxh3_128_hexdigest(
-        msgspec.json.encode(("forecast", inputs, options, hash_product_code()))
+        msgspec.json.encode((select_values.__name__, inputs, options, hash_product_code()))
     )
     with lock_entry(key) as entry:
         path = entry / "forecast.json"
-        if cached := read_record(path, ForecastSummary):
+        if cached := read_record(path, values_type):
             return cached
     summary = compute_summary()  # Without the lock, a stopped process blocks no other.
     with lock_entry(key):

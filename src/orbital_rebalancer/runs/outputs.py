@@ -19,6 +19,8 @@ from orbital_rebalancer.records.store import JOURNAL_NAME
 
 DEFAULT_OUTPUT_ROOT = Path("runs")
 FORMAT_VERSION = 1
+FORECAST_KIND = "forecast"
+"""The kind, in MANIFEST_FILE, of a grid that has predictions and no runs."""
 MANIFEST_FILE = "experiment.json"
 """Marks the directory of a sweep or comparison, and lists its cells."""
 RESULT_FILE = "result.json"
@@ -130,6 +132,13 @@ def read_json(path: Path) -> dict[str, Any]:
         return parse_json(path.read_bytes())
     except (OSError, ValueError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
+
+
+def read_grid_manifest(directory: Path) -> dict[str, Any]:
+    """Return the manifest of a sweep or comparison."""
+    if (manifest := read_json(directory / MANIFEST_FILE)).get("kind") == FORECAST_KIND:
+        raise InputError(f"{directory} holds a forecast, and no runs. Its table is results.csv.")
+    return manifest
 
 
 def _convert_to_builtin(value: Any) -> Any:

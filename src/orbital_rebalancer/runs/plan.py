@@ -13,9 +13,12 @@ from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES, write_move_table
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
+from orbital_rebalancer.runs.forecasts import load_forecast_values
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
+from orbital_rebalancer.runs.outputs import format_json, parse_json
 from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.validation import get_input_paths
 
 UNREACHABLE_FORECAST = {
@@ -58,14 +61,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         }.items()
     ]
     return {
-        "satellite_count": inputs.world.satellite_count,
-        "tile_count": int(inputs.label_counts.sum()),
-        **forecasts[0],
-        "reason": obstacle or chosen.stop_reason,
-        "limit": "target" if obstacle else chosen.limit,
-        "ground_training_s": estimate_ground_training(
-            inputs.scenario, inputs.world, inputs.label_counts, inputs.profile
-        ),
+        **_describe_chosen_forecast(inputs, chosen),
         "planning_wall_s": explanation.planning_wall_s,
         "notices": inputs.notices,
         "forecasts": forecasts,
@@ -76,6 +72,35 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         "move_reasons": chosen.move_reasons,
         "moves_file": moves_path,
         "moves": _describe_moves(inputs, chosen),
+    }
+
+
+def load_policy_forecast(inputs: Inputs) -> dict[str, Any]:
+    """Return the part of build_plan_report that needs only one forecast. Call it in a worker."""
+    scenario, profile = inputs.scenario, inputs.profile
+    if profile.unreachable_reason:
+        scenario = apply_overrides(scenario, {"planner.policy": "none"}, validate=False)
+
+    def describe_policy_forecast(forecast: Forecast) -> dict[str, Any]:
+        return parse_json(format_json(_describe_chosen_forecast(inputs, forecast)).encode())
+
+    job = scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+    values = load_forecast_values(describe_policy_forecast, dict[str, Any], *job)
+    return values | {"policy": inputs.scenario.planner.policy}
+
+
+def _describe_chosen_forecast(inputs: Inputs, forecast: Forecast) -> dict[str, Any]:
+    obstacle = inputs.profile.unreachable_reason
+    return {
+        "satellite_count": inputs.world.satellite_count,
+        "tile_count": int(inputs.label_counts.sum()),
+        **_describe_forecast(inputs.scenario.planner.policy, forecast),
+        **(UNREACHABLE_FORECAST if obstacle else {}),
+        "reason": obstacle or forecast.stop_reason,
+        "limit": "target" if obstacle else forecast.limit,
+        "ground_training_s": estimate_ground_training(
+            inputs.scenario, inputs.world, inputs.label_counts, inputs.profile
+        ),
     }
 
 

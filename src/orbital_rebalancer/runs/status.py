@@ -17,6 +17,7 @@ from orbital_rebalancer.runs.outputs import (
     MANIFEST_FILE,
     RESULT_FILE,
     parse_json,
+    read_grid_manifest,
     read_json,
 )
 
@@ -24,6 +25,7 @@ from orbital_rebalancer.runs.outputs import (
 def require_run_directory(directory: Path) -> RunDirectory:
     run_directory = RunDirectory(directory)
     if (directory / MANIFEST_FILE).is_file():
+        read_grid_manifest(directory)  # A forecast gets its own error.
         raise InputError(
             f"{directory} holds a sweep or comparison, not one run. Its runs are in "
             f"{directory / 'runs'}; repeat its command to continue it."
@@ -109,7 +111,7 @@ def read_progress(directory: Path) -> dict[str, Any]:
 
 
 def _read_grid_status(directory: Path) -> dict[str, Any]:
-    manifest = read_json(directory / MANIFEST_FILE)
+    manifest = read_grid_manifest(directory)
     counts, reached_runs = Counter[str](), []
     for cell in manifest["cells"]:
         cell_directory = directory / "runs" / cell["run_id"]
