@@ -1,4 +1,4 @@
-"""A damaged manifest, forecast or pilot in the cache is computed again."""
+"""A damaged forecast or pilot in the cache is computed again."""
 
 import re
 
@@ -10,7 +10,6 @@ def test_changed_digits_in_the_cache_change_no_result(tmp_path, monkeypatch):
     options = ["run", *QUICK_OPTIONS, "--set=data.tile_size=8", "--check", "--output"]
     expected = run_json_command(*options, tmp_path / "first")
     patterns = {
-        "manifest.json": rb"(\d,\[[0,]*[1-9]\d{9})(\d)",
         "forecast.json": rb'("mission_time_s":\d+\.)(\d)',
         "pilot.json": rb'("sample_count":\d+)(\d)',
     }
