@@ -1,0 +1,110 @@
+"""Decides from the measured accuracies when a job leaves its stage (journal/growing-kernels.md).
+
+A stage's accuracy rises ever more slowly with the log of its training. The stage is released once
+that slope is too small for the remaining distance to the target. The more time the stage saves, the
+longer it is kept.
+"""
+
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.records.recipe import Recipe, Stage
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.convergence import TARGET_STREAK
+from orbital_rebalancer.training.schedule import compute_round_weight
+
+CRITICAL_SAMPLE_COUNT = ALGORITHMS["shampoo"].defaults["critical_sample_count"]
+MIN_TRAINING = 12.0
+MIN_TRAINING_RATIO = 0.5
+"""A stage is judged after that much training, and this ratio to the training before it."""
+RECENCY_POWER = 3
+"""The weight of the versions up to any time is this power of the stage's training until then."""
+PRIOR_SLOPE_RATIO, PRIOR_VARIANCE = 0.25, 0.01
+"""If the versions lie close together, the slope is about that ratio to the error rate."""
+MAX_LOG_DISTANCE = 1.7
+"""A stage that takes no time is kept if its tangent reaches the target within this log ratio."""
+MAX_TIME_RATIO = 0.9
+"""A stage that needs this share of the next one's time is released at once."""
+
+_WEIGHT_RECIPE = Recipe(critical_sample_count=CRITICAL_SAMPLE_COUNT)
+
+
+class StageProgress(msgspec.Struct, frozen=True, array_like=True):
+    """A stage and its measurements. Training is counted in rounds without gradient noise."""
+
+    stage: Stage = Stage.WHOLE
+    start_training: float = 0.0
+    training: float = 0.0
+    round_count: int = 0
+    evaluated_training: float = 0.0
+    evaluated_round_count: int = 0
+    """All of these count from the job's start."""
+    version_count: int = 0
+    means: tuple[float, ...] = (0.0, 0.0, 0.0, 0.0)
+    """Of u, the accuracy a, u * u and u * a over the stage's versions, for u = log(training)."""
+    time_s: float = 0.0
+    next_time_s: float = 0.0
+    """The duration of the stage's rounds, and that of equal training in the next stage."""
+
+    def add_rounds(
+        self, class_counts: IntArray, round_numbers: range, time_ratio: float, time_s: float = 1.0
+    ) -> "StageProgress":
+        """Add the job's rounds of these numbers, each with class_counts[C] samples in time_s.
+
+        time_ratio is the time that the next stage needs for as much training, over time_s.
+        """
+        count, weight = len(round_numbers), compute_round_weight(_WEIGHT_RECIPE, class_counts)
+        return replace(
+            self,
+            training=self.training + count * weight,
+            round_count=round_numbers[-1],
+            time_s=self.time_s + count * time_s,
+            next_time_s=self.next_time_s + count * time_s * time_ratio,
+        )
+
+    def add_accuracy(self, accuracy: float, round_count: int) -> "StageProgress":
+        """Add the version after the job's round_count-th round, unless it precedes the stage."""
+        if not self.evaluated_round_count < round_count <= self.round_count:
+            return self
+        pending_count = self.round_count - self.evaluated_round_count
+        share = (round_count - self.evaluated_round_count) / pending_count
+        training = self.evaluated_training + share * (self.training - self.evaluated_training)
+        earlier = (self.evaluated_training - self.start_training) / (training - self.start_training)
+        decay, u = earlier**RECENCY_POWER, math.log(training)
+        pairs = zip(self.means, (u, accuracy, u * u, u * accuracy), strict=True)
+        return replace(
+            self,
+            evaluated_training=training,
+            evaluated_round_count=round_count,
+            version_count=self.version_count + 1,
+            means=tuple(value + decay * (mean - value) for mean, value in pairs),
+        )
+
+    def compute_log_distance(self, target_accuracy: float) -> float:
+        """Return the log ratio of training at which the recent tangent reaches the target."""
+        u, accuracy, square, product = self.means
+        prior = PRIOR_VARIANCE * PRIOR_SLOPE_RATIO * (1 - accuracy)
+        slope = (product - u * accuracy + prior) / (square - u * u + PRIOR_VARIANCE)
+        return (target_accuracy - accuracy) / slope if slope > 0 else math.inf
+
+    def is_exhausted(self, target_accuracy: float) -> bool:
+        """Return whether the next stage should reach target_accuracy sooner."""
+        if self.stage is Stage.WHOLE or not self.next_time_s:
+            return False
+        if (saving := 1 - self.time_s / self.next_time_s / MAX_TIME_RATIO) <= 0:
+            return True
+        min_training = max(MIN_TRAINING, MIN_TRAINING_RATIO * self.start_training)
+        if self.evaluated_training - self.start_training < min_training:
+            return False
+        distance = self.compute_log_distance(target_accuracy)
+        # A job that goes on above its target accuracy is waiting for target_class_recall.
+        is_waiting = distance < 0 and self.version_count > 2 * TARGET_STREAK
+        return is_waiting or distance > MAX_LOG_DISTANCE * saving
+
+    def start_stage(self, stage: Stage) -> "StageProgress":
+        """Return the progress with which stage begins after the rounds so far."""
+        training, count = self.training, self.round_count
+        return StageProgress(stage, training, training, count, training, count)
