@@ -12,6 +12,7 @@ from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtr
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals, list_reclaimable
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
+from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
@@ -245,6 +246,8 @@ class StoppingRule:
 
     def _add_round(self, plan: Plan) -> None:
         committed, schedule = self._committed, plan.schedule
+        if schedule.get_recipe().stage is not Stage.WHOLE:
+            return  # A smaller stage that stalls is released. Only the whole model can plateau.
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
         is_reached = schedule.eligible.copy()
         is_reached[list(schedule.standbys)] = True

@@ -51,6 +51,7 @@ class RoundRow(NamedTuple):
     model_version: int | None
     missed_update_count: int
     leader: str
+    stage: str
 
 
 class TransferRow(NamedTuple):

@@ -204,6 +204,7 @@ class RunAccount:
                 model_version=None,
                 missed_update_count=missed_count,
                 leader=row.leader,
+                stage=schedule.get_recipe().stage.name.lower(),
             )
         )
 
