@@ -22,8 +22,8 @@ MIN_TRAINING_RATIO = 0.5
 """A stage is judged after that much training, and this ratio to the training before it."""
 RECENCY_POWER = 3
 """The weight of the versions up to any time is this power of the stage's training until then."""
-PRIOR_SLOPE_RATIO, PRIOR_VARIANCE = 0.25, 0.01
-"""If the versions lie close together, the slope is about that ratio to the error rate."""
+PRIOR_SLOPE_RATIO, PRIOR_VARIANCE = 0.25, 0.05
+"""If the versions are few and close together, the slope is about that ratio to the error rate."""
 MAX_LOG_DISTANCE = 1.7
 """A stage that takes no time is kept if its tangent reaches the target within this log ratio."""
 MAX_TIME_RATIO = 0.9
@@ -86,8 +86,9 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
     def compute_log_distance(self, target_accuracy: float) -> float:
         """Return the log ratio of training at which the recent tangent reaches the target."""
         u, accuracy, square, product = self.means
-        prior = PRIOR_VARIANCE * PRIOR_SLOPE_RATIO * (1 - accuracy)
-        slope = (product - u * accuracy + prior) / (square - u * u + PRIOR_VARIANCE)
+        prior_variance = PRIOR_VARIANCE / self.version_count
+        prior = prior_variance * PRIOR_SLOPE_RATIO * (1 - accuracy)
+        slope = (product - u * accuracy + prior) / (square - u * u + prior_variance)
         return (target_accuracy - accuracy) / slope if slope > 0 else math.inf
 
     def is_exhausted(self, target_accuracy: float) -> bool:
