@@ -10,6 +10,7 @@ import pytest
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.retention import build_retained
 from orbital_rebalancer.protocol.stopping import StoppingRule
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 
 ROUNDS = np.arange(1, 3001)
@@ -33,6 +34,7 @@ def find_stop(
     state.restorable_counts, state.has_archive = counts[1], True
     eligible = ~silent & ~np.isin(np.arange(2), standbys)
     schedule = SimpleNamespace(sample_counts=counts[0], eligible=eligible, standbys=standbys)
+    schedule.get_recipe = Recipe
     plan = SimpleNamespace(schedule=schedule)
     rule = StoppingRule(load_scenario(None, overrides), state)
     for number in range(1, len(accuracies) + 1):
