@@ -73,8 +73,11 @@ def wait_for_output(
     A worker stalls if neither it nor a descendant runs for stall_timeout_s, or if call times out.
     Only polls are counted, so a freeze of this process expires no timeout.
     """
-    poller, process, meter = select.poll(), psutil.Process(process_id), CpuWaitMeter()
+    poller = select.poll()
     poller.register(descriptor, select.POLLIN)
+    if poller.poll(0):
+        return None
+    process, meter = psutil.Process(process_id), CpuWaitMeter()
     cpu_times_s: dict[int, float] = {}
     stalled_s = stopped_s = call_s = 0.0
     sequence_number = None

@@ -18,6 +18,7 @@ from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_orienta
 from orbital_rebalancer.datasets.jpeg import (
     JPEG_SIGNATURE,
     decode_deep_jpeg,
+    decode_plain_jpeg,
     find_precision_offset,
     read_jpeg_mask,
 )
@@ -66,7 +67,20 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     """
     if (content := read_file("")) is None:
         raise ValueError("not a regular file")
-    sidecar = read_file(".aux.xml") or b""
+    sidecar = read_file(".aux.xml")
+    image = _decode_with_metadata(content, sidecar) if sidecar else decode_image(content)
+    is_missing = image.is_missing
+    if mask_content := read_file(".msk"):
+        is_masked = decode_image(mask_content).pixels == 0
+        is_missing = is_masked if is_missing is None else is_missing | is_masked
+    orientation = 1 if is_orientation_ignored() else image.orientation
+    return apply_orientation(
+        image._replace(is_missing=is_missing, orientation=orientation, palette_indices=None)
+    )
+
+
+def _decode_with_metadata(content: bytes, sidecar: bytes) -> SourceImage:
+    """Decode content with the no-data values and the scaling in its .aux.xml file."""
     if len(nodata_texts := set(_SIDECAR_NODATA.findall(sidecar))) > 1:
         raise ValueError("its .aux.xml file has several no-data values; expected one")
     sidecar_nodata = nodata_texts.pop().decode() if nodata_texts else None
@@ -80,7 +94,7 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     if items := _list_sidecar_scaling(metadata):
         image = image._replace(scaling=items)
-    indices, image = image.palette_indices, image._replace(palette_indices=None)
+    indices = image.palette_indices
     samples = image.pixels if indices is None or is_legacy_reading() else indices
     is_missing = is_missing | _match_nodata_values(samples, metadata)
     if sidecar_nodata:
@@ -88,10 +102,7 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
         if sidecar_bands:
             is_nodata &= np.isin(np.arange(samples.shape[2]), sidecar_bands)
         is_missing = is_missing | is_nodata
-    if mask_content := read_file(".msk"):
-        is_missing = is_missing | (decode_image(mask_content).pixels == 0)
-    orientation = 1 if is_orientation_ignored() else image.orientation
-    return apply_orientation(image._replace(is_missing=is_missing, orientation=orientation))
+    return image._replace(is_missing=is_missing)
 
 
 def decode_image(
@@ -113,8 +124,9 @@ def decode_image(
 
 
 def _decode_jpeg(content: bytes) -> SourceImage:
-    offset = find_precision_offset(content)
-    if content[offset] == 8:
+    if (pixels := decode_plain_jpeg(content)) is not None:
+        image = SourceImage(pixels, bit_depth=8)
+    elif content[offset := find_precision_offset(content)] == 8:
         image = _decode_with_pillow(content, _read_samples)
     else:  # Pillow reads the size and the orientation only from a header that states 8 bits.
         image = _decode_with_pillow(

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +32,7 @@ from orbital_rebalancer.datasets.units import (
 )
 
 _IMAGES_PER_WORKER = 500
+_BATCH_LENGTH = 50
 _LISTED_ERROR_COUNT = 10
 _MAX_SCALE_RATIO = 100  # between images in the same unit
 _MIN_DIGITAL_NUMBER_RANGE = 255.0
@@ -97,8 +99,9 @@ def resize_image(pixels: Pixels, is_missing: BoolArray | None, size: int) -> Pix
         raise ValueError(f"has {pixels.dtype} samples; expected integers or real numbers")
     dtype = np.uint8 if pixels.dtype == np.uint8 else np.float32
     if is_missing is None:
-        is_rgb = dtype == np.uint8 and pixels.shape[2] == 3
-        planes = [pixels] if is_rgb else np.unstack(pixels.astype(dtype, copy=False), axis=2)
+        if dtype == np.uint8 and pixels.shape[2] == 3:
+            return _average_areas(pixels, size)
+        planes = np.unstack(pixels.astype(dtype, copy=False), axis=2)
         return np.dstack([_average_areas(plane, size) for plane in planes])
     pairs = zip(np.unstack(pixels, axis=2), np.unstack(~is_missing, axis=2), strict=True)
     resized = np.dstack([_average_valid_areas(plane, is_valid, size) for plane, is_valid in pairs])
@@ -150,7 +153,15 @@ def load_images(
             measure_quantization_steps(pixels, is_missing),
         )
 
-    results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)
+    results = list(
+        chain.from_iterable(
+            map_in_workers(
+                lambda first: list(map(load_image, readers[first : first + _BATCH_LENGTH])),
+                range(0, len(readers), _BATCH_LENGTH),
+                len(readers) // _IMAGES_PER_WORKER,
+            )
+        )
+    )
     if errors := [result for result in results if isinstance(result, str)]:
         raise InputError(
             f"cannot read {len(errors)} of {len(readers)} images:\n  "

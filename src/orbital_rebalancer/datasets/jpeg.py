@@ -1,11 +1,13 @@
-"""The parts of a JPEG file that Pillow does not read: deep samples, and GDAL's mask."""
+"""JPEG files beside Pillow's reader: plain ones, deep samples, and GDAL's mask."""
 
 import re
+import struct
 import zlib
 
 import numpy as np
+from PIL import Image
 
-from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray
 from orbital_rebalancer.datasets.source_image import SourceImage, check_image_shape
 
 JPEG_SIGNATURE = b"\xff\xd8\xff"
@@ -14,6 +16,31 @@ _MARKER_PATTERN = re.compile(rb"\xff([^\0\x01\xd0-\xd9\xff])")
 """The markers that a segment's length follows."""
 _FRAME_MARKERS = frozenset(range(0xC0, 0xD0)) - {0xC4, 0xC8, 0xCC}
 _ZLIB_HEADER = b"\x78"
+_BASELINE_FRAME, _START_OF_SCAN = 0xFFC0, 0xFFDA
+_PLAIN_MARKERS = frozenset((0xFFE0, 0xFFDB, 0xFFC4, 0xFFDD))
+"""JFIF, the quantization and Huffman tables, and the restart interval."""
+
+
+def decode_plain_jpeg(content: bytes) -> ByteArray | None:
+    """Return the pixels of an intact baseline color file without metadata, or else None.
+
+    This calls Pillow's decoder without Image.open, which takes as long for a small image.
+    """
+    offset, frames = 2, []
+    try:
+        while (segment := struct.unpack_from(">HH", content, offset))[0] != _START_OF_SCAN:
+            if segment[0] == _BASELINE_FRAME:
+                frames.append(struct.unpack_from(">BHHB", content, offset + 4))
+            elif segment[0] not in _PLAIN_MARKERS:
+                return None
+            offset += 2 + segment[1]
+        ((precision, height, width, band_count),) = frames
+        if (precision, band_count) != (8, 3):
+            return None
+        check_image_shape((height, width, 1), 1)
+        return np.asarray(Image.frombytes("RGB", (width, height), content, "jpeg", "RGB", ""))
+    except (struct.error, ValueError):  # The general reader names the defect.
+        return None
 
 
 def find_precision_offset(content: bytes) -> int:

@@ -114,15 +114,19 @@ def select_bands(
         masks.append(None if opacity[is_transparent].any() else is_transparent)
     selection = _get_band_selection(image, bands)
     pixels = pixels[..., selection]
+    present_masks = [mask for mask in masks if mask is not None]
+    if pixels.dtype.kind == "u" and not present_masks:  # Every fill value is negative or a float.
+        return pixels, None
     is_missing = _find_fill_values(pixels)
-    for mask in masks:
-        if mask is not None:
-            is_missing |= np.broadcast_to(mask, image.pixels.shape)[..., selection]
+    for mask in present_masks:
+        is_missing |= np.broadcast_to(mask, image.pixels.shape)[..., selection]
     return pixels, is_missing if is_missing.any() else None
 
 
 def describe_scaling(image: SourceImage, bands: Sequence[int] | None) -> str:
     """Describe the selected bands' scaling. A value that not all of them have names its bands."""
+    if not image.scaling:
+        return ""
     selected = set(np.arange(image.pixels.shape[2])[_get_band_selection(image, bands)].tolist())
     bands_by_text: dict[str, set[int]] = {}
     for band, role, value in image.scaling:

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import partial
 from pathlib import Path, PurePosixPath
 
 import numpy as np
@@ -132,18 +132,12 @@ def _open_entries(source: Path) -> Iterator[tuple[list[str], Callable[[str], Sou
                 name for name in members if not any(map(_is_hidden, PurePosixPath(name).parts))
             ]
             require_readable_members(source, map(members.__getitem__, _select_images(names)))
-            parent_pid = os.getpid()
-
-            @cache
-            def get_archive(pid: int) -> zipfile.ZipFile:
-                """Give each forked worker its own file offset."""
-                return archive if pid == parent_pid else zipfile.ZipFile(source)
 
             def read_member(name: str, suffix: str) -> bytes | None:
                 if (member := members.get(name + suffix)) is None:
                     return None
                 check_byte_count(member.file_size)
-                with get_archive(os.getpid()).open(member) as file:
+                with archive.open(member) as file:  # Each forked worker has its own file offset.
                     return file.read(member.file_size)
 
             def decode_member(name: str) -> SourceImage:
