@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
-from checker.recording import Recording, get_codes
-from orbit_support import build_cluster, build_mesh_job
+from checker.recording import get_codes
+from orbit_support import build_mesh_job
+from world_support import record_job
 
 from orbital_rebalancer.checker.bursts import BurstCheck
 from orbital_rebalancer.checker.findings import Findings
@@ -97,13 +98,6 @@ def test_satellite_in_an_outage_has_no_carrier():
     nodes = range(SATELLITE_COUNT)
     assert {node for node in nodes if not gate.has_carrier(node, 999, 501)} >= boundary.dead
     assert any(gate.has_carrier(node, 999, 501) for node in nodes)
-
-
-def record_job(job):
-    cluster = build_cluster(job, planner=job.planner)
-    while cluster.run_step():
-        pass
-    return Recording.from_cluster(cluster)
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])

@@ -209,7 +209,7 @@ def test_algorithm_trains_through_the_releases_with_growing_tensors(name, algori
         recipe = msgspec.structs.replace(recipe, stage=stage)
         for _ in range(3):
             broadcast = build_broadcast(layout, state, recipe, np.bincount(LABELS)[None])
-            update, _, client_state, _ = compute_update(
+            update, _, client_state, *_ = compute_update(
                 model, recipe, broadcast, TILES, LABELS, rng, client_state
             )
             previous = parameters

@@ -10,6 +10,7 @@ from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, Epoch
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.true_rates import RecordedRates
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import RoundOutcome, RoundSpec
 
@@ -31,12 +32,13 @@ def check_contributions(
     history: History,
     trainings: RecordArray,
     tiles_per_s: FloatArray,
+    rates: RecordedRates,
     min_participation: float,
     findings: Findings,
 ) -> None:
     """Check the TRAINED rows of logged epochs, and every round's contributors."""
     _check_base_models(log, trainings, findings)
-    _check_speeds(log, trainings, tiles_per_s, findings)
+    _check_speeds(log, trainings, tiles_per_s, rates, findings)
     order = trainings["epoch"].argsort(kind="stable")
     bounds = np.bincount(trainings["epoch"], minlength=len(log.epochs) + 1).cumsum()
     for epoch, (first, stop) in zip(log.epochs, pairwise(bounds), strict=True):
@@ -83,9 +85,14 @@ def _get_costs(spec: RoundSpec | None) -> tuple[float, float]:
 
 
 def _check_speeds(
-    log: LogReplay, trainings: RecordArray, tiles_per_s: FloatArray, findings: Findings
+    log: LogReplay,
+    trainings: RecordArray,
+    tiles_per_s: FloatArray,
+    rates: RecordedRates,
+    findings: Findings,
 ) -> None:
-    durations_s = trainings["end_s"] - trainings["start_s"]
+    columns = (trainings[name] for name in ("satellite", "satellite", "start_s", "end_s"))
+    durations_s = rates.compute_nominal_durations("slow_processor", *columns)
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
     specs = [epoch.spec for epoch in log.epochs]
     costs = np.reshape([_get_costs(spec) for spec in specs], (-1, 2))
@@ -95,7 +102,8 @@ def _check_speeds(
         findings.add_violation(
             "training-too-fast",
             f"epoch {row['epoch']}: satellite {row['satellite']} trained on {row['sample_count']} "
-            f"tiles in {duration_s} s at tiles_per_s = {tiles_per_s[row['satellite']]}",
+            f"tiles in the equivalent of {duration_s} s at "
+            f"tiles_per_s = {tiles_per_s[row['satellite']]}",
         )
 
 

@@ -18,6 +18,7 @@ from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Handoff
 from orbital_rebalancer.checker.replicated_debits import build_unrecorded_loads
 from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.true_rates import RecordedRates, compute_factors, list_bounds_s
 from orbital_rebalancer.records.arrays import LOAD, HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Admission
@@ -77,6 +78,26 @@ def _check_coverage(debits: FloatArray, actions: FloatArray) -> Iterator[_Violat
         yield "uncharged-energy", times_s[index + 1], phrase
 
 
+def _check_shutdowns(
+    actions: FloatArray, times_s: FloatArray, shed_wh: FloatArray
+) -> Iterator[_Violation]:
+    """shed_wh is the energy that the satellite lacked up to each of times_s."""
+    if shed_wh[-1] and len(actions):
+        missing_wh = np.diff(np.interp(actions[:, :2], times_s, shed_wh))[:, 0]
+        if missing_wh[index := missing_wh.argmax()] > ENERGY_TOLERANCE_WH:
+            phrase = f"acts although its true income leaves it {missing_wh[index]:g} Wh short"
+            yield "below-reserve", actions[index, 1], phrase
+
+
+def _check_claims(claims: FloatArray, actual_wh: FloatArray) -> Iterator[_Violation]:
+    """claims holds (time_s, level_wh) rows."""
+    is_refunded = ~(claims[:, 1] <= actual_wh + ENERGY_TOLERANCE_WH)
+    if is_refunded.any():
+        index = is_refunded.argmax()
+        phrase = f"is credited {claims[index, 1]} Wh, but its debits leave {actual_wh[index]} Wh"
+        yield "energy-refunded", claims[index, 0], phrase
+
+
 class EnergyCheck:
     """Each load counts once per plan, however many terms executed that plan."""
 
@@ -87,9 +108,10 @@ class EnergyCheck:
         history: History,
         traffic: Traffic,
         bundles: BundleCheck,
+        rates: RecordedRates,
         findings: Findings,
     ) -> None:
-        self._world = world
+        self._world, self._rates = world, rates
         self._log = log
         self._history = history
         self._traffic = traffic
@@ -136,7 +158,10 @@ class EnergyCheck:
         return kept_steps
 
     def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
-        """Return, for each of satellites, (start_s, end_s, power_w) rows of what it did."""
+        """Return each satellite's actions as (start_s, end_s, power_w, is_certain) rows.
+
+        A planned reception is not certain: nothing records whether the radio was on.
+        """
         world, traffic, hops = self._world, self._traffic, self._traffic.hops
 
         def select_rows(nodes: RecordArray) -> IntArray:
@@ -156,7 +181,8 @@ class EnergyCheck:
         used = np.concatenate((sent, received))
         starts_s = np.concatenate((traffic.used_start_s[used], trainings["start_s"]))
         ends_s = np.concatenate((traffic.used_end_s[used], trainings["end_s"]))
-        rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w)))
+        is_certain = np.repeat([1, 0, 1], list(map(len, actors)))
+        rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w), is_certain))
         return _group_rows(np.concatenate(actors) - satellites.start, rows, len(satellites))
 
     def check_receivers(self, handoffs: list[Handoff], findings: Findings) -> None:
@@ -222,18 +248,22 @@ class EnergyCheck:
         plan_loads = self._collect_loads(e for e in events if type(e) is Debited)
         bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
-        actions = np.concatenate((actions, self._parcel_loads[satellite]))
-        logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
-        claims = np.concatenate((logged, claims))
-        queries_s = np.append(claims[:, 0], mission_time_s)
+        parcel_loads = self._parcel_loads[satellite]
+        certain = np.concatenate((actions[actions[:, 3] > 0, :3], parcel_loads))
+        actions = np.concatenate((actions[:, :3], parcel_loads))
+        queries_s = np.concatenate((self._logged_times_s, claims[:, 0], [mission_time_s]))
         end_s = max(debits[:, 1].max(initial=self._end_s), queries_s.max())
         sunlit = self._sunlit[satellite][self._sunlit[satellite][:, 0] < end_s]
         sunlit[:, 1] = sunlit[:, 1].clip(max=end_s)
         loads = np.concatenate((debits, sunlit))
-        times_s, levels_wh = self._compute_levels(satellite, loads, queries_s)
+        forecast = self._compute_forecast_levels(satellite, loads, queries_s)
+        times_s, levels_wh, shed_wh = self._apply_true_income(satellite, *forecast)
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
-            self._check_levels(satellite, times_s, levels_wh, claims),
+            self._check_reserve(satellite, times_s, levels_wh),
+            _check_shutdowns(certain, times_s, shed_wh),
+            _check_claims(claims, levels_wh[times_s.searchsorted(claims[:, 0])]),
+            self._check_logged_levels(satellite, *forecast[:2]),
         ):
             epoch = max(self._log.find_epoch(time_s - TIME_TOLERANCE_S), 1)
             message = f"epoch {epoch}: at {time_s} s, satellite {satellite} {phrase}"
@@ -305,8 +335,53 @@ class EnergyCheck:
     def _compute_levels(
         self, satellite: int, loads: FloatArray, queries_s: FloatArray
     ) -> tuple[FloatArray, FloatArray]:
-        """Return times, with queries_s, and their levels. In loads, sunlight is negative power."""
+        """Return times, with queries_s, and their true levels."""
+        forecast = self._compute_forecast_levels(satellite, loads, queries_s)
+        return self._apply_true_income(satellite, *forecast)[:2]
+
+    def _apply_true_income(
+        self, satellite: int, times_s: FloatArray, levels_wh: FloatArray, net_w: FloatArray
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return times, their levels, and the energy that shutdowns have saved up to each.
+
+        A satellite can shut down only once its income has fallen short.
+        """
+        world, faults = self._world, self._rates.list_faults("low_income", satellite, satellite)
+        if not faults:
+            return times_s, levels_wh, np.zeros(len(times_s))
+        income_w = world.eclipse_income_w[satellite] - _sum_steps(self._sunlit[satellite], times_s)
+        gains_wh = (net_w - (1 - compute_factors(faults, times_s))[:-1] * income_w[:-1]) / 3600
+        gains_wh *= np.diff(times_s)
+        first = int(times_s.searchsorted(min(fault.time_s for fault in faults)))
+        reserve_wh, battery_wh = world.reserve_wh[satellite], world.battery_wh[satellite]
+        path = [
+            (time_s, level_wh, 0.0)
+            for time_s, level_wh in zip(times_s[: first + 1], levels_wh, strict=False)
+        ]
+        for end_s, gain_wh in zip(
+            times_s[first + 1 :].tolist(), gains_wh[first:].tolist(), strict=True
+        ):
+            start_s, level_wh, shed_wh = path[-1]
+            lowest_wh = min(level_wh, reserve_wh)
+            if (missing_wh := lowest_wh - level_wh - gain_wh) > 0:
+                path.append((end_s + (end_s - start_s) * missing_wh / gain_wh, lowest_wh, shed_wh))
+                path.append((end_s, lowest_wh, shed_wh + missing_wh))
+            else:
+                path.append((end_s, min(level_wh + gain_wh, battery_wh), shed_wh))
+        path_s, path_wh, saved_wh = np.transpose(path)
+        return np.maximum.accumulate(path_s), path_wh, saved_wh
+
+    def _compute_forecast_levels(
+        self, satellite: int, loads: FloatArray, queries_s: FloatArray
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return times, their levels under the forecast income, and the net power between them.
+
+        The times include queries_s and each change of income. Sunlight is a negative load.
+        """
         world = self._world
+        bounds_s = list_bounds_s(self._rates.list_faults("low_income", satellite, satellite))
+        last_s = max(loads[:, 1].max(initial=self._log.time_s), queries_s.max())
+        queries_s = np.append(queries_s, np.minimum(bounds_s, last_s)) if bounds_s else queries_s
         times_s = np.unique(np.concatenate((loads[:, 0], loads[:, 1], queries_s)))
         times_s = np.append(times_s[times_s >= 0], max(self._log.time_s, times_s[-1]))
         base_w = world.eclipse_income_w[satellite] - world.idle_w[satellite]
@@ -315,25 +390,23 @@ class EnergyCheck:
             world.initial_wh[satellite], net_w * np.diff(times_s) / 3600
         ).cumsum()
         overflow_wh = np.maximum(uncapped_wh - world.battery_wh[satellite], 0)
-        return times_s, uncapped_wh - np.maximum.accumulate(overflow_wh)
+        return times_s, uncapped_wh - np.maximum.accumulate(overflow_wh), net_w
 
-    def _check_levels(
-        self, satellite: int, times_s: FloatArray, levels_wh: FloatArray, claims: FloatArray
+    def _check_reserve(
+        self, satellite: int, times_s: FloatArray, levels_wh: FloatArray
     ) -> Iterator[_Violation]:
-        """claims holds (time_s, level_wh) rows."""
         index, reserve_wh = levels_wh.argmin(), self._world.reserve_wh[satellite]
         if levels_wh[index] < reserve_wh - ENERGY_TOLERANCE_WH:
             phrase = f"falls to {levels_wh[index]} Wh, below reserve_wh = {reserve_wh}"
             yield "below-reserve", times_s[index], phrase
-        actual_wh = levels_wh[times_s.searchsorted(claims[:, 0])]
-        bounds = times_s.searchsorted(self._logged_times_s)
+
+    def _check_logged_levels(
+        self, satellite: int, times_s: FloatArray, levels_wh: FloatArray
+    ) -> Iterator[_Violation]:
+        """The ground knows only the forecast income, so levels_wh must follow from that."""
+        logged_s = self._logged_times_s
+        bounds = times_s.searchsorted(logged_s)
         minima_wh = np.minimum(np.minimum.reduceat(levels_wh, bounds)[:-1], levels_wh[bounds[1:]])
-        minima = np.column_stack((self._logged_times_s[1:], self._logged_min_wh[:, satellite]))
-        claims, actual_wh = np.concatenate((claims, minima)), np.append(actual_wh, minima_wh)
-        is_refunded = ~(claims[:, 1] <= actual_wh + ENERGY_TOLERANCE_WH)
-        if is_refunded.any():
-            index = is_refunded.argmax()
-            phrase = (
-                f"is credited {claims[index, 1]} Wh, but its debits leave {actual_wh[index]} Wh"
-            )
-            yield "energy-refunded", claims[index, 0], phrase
+        claims_wh = np.append(self._logged_wh[:, satellite], self._logged_min_wh[:, satellite])
+        claims = np.column_stack((np.append(logged_s, logged_s[1:]), claims_wh))
+        return _check_claims(claims, np.append(levels_wh[bounds], minima_wh))

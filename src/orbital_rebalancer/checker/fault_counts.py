@@ -10,14 +10,24 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import FaultEvent, History
 from orbital_rebalancer.records.facts import Faults, Inventories
-from orbital_rebalancer.records.history import FaultApplied, FaultInjected, UnscheduledFault
+from orbital_rebalancer.records.history import (
+    FaultApplied,
+    FaultInjected,
+    UnscheduledFault,
+    UpdateCorrupted,
+)
 from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS
 from orbital_rebalancer.scenario.schema import Scenario
 
 
-def _list_fault_entries(log: LogReplay) -> list[Faults]:
+def list_fault_entries(log: LogReplay) -> list[Faults]:
     facts = (fact.faults if isinstance(fact, Inventories) else fact for fact in log.facts.values())
     return [fact for fact in facts if isinstance(fact, Faults)]
+
+
+def has_low_income(log: LogReplay) -> bool:
+    entries = list_fault_entries(log)
+    return any(fault.kind == "low_income" for entry in entries for fault in entry.scheduled)
 
 
 def bound_recorded_faults(history: History) -> dict[str, tuple[float, float]]:
@@ -32,7 +42,7 @@ def bound_recorded_faults(history: History) -> dict[str, tuple[float, float]]:
 
 def count_logged_faults(log: LogReplay) -> dict[str, tuple[float, float]]:
     """Return the counts as intervals of one value. A disk's damage counts once it is applied."""
-    entries = _list_fault_entries(log)
+    entries = list_fault_entries(log)
     applied_ids = {fault_id for entry in entries for fault_id in entry.applied_ids}
     scheduled_ids = {
         fault.fault_id
@@ -43,7 +53,10 @@ def count_logged_faults(log: LogReplay) -> dict[str, tuple[float, float]]:
         or fault.fault_id in applied_ids
     }
     unscheduled_ids = {fault.fault_id for entry in entries for fault in entry.unscheduled}
+    updates = {update for entry in entries for update in entry.corrupted_updates}
     return {
+        "corrupted_update_count": (len(updates),) * 2,
+        "repaired_update_count": (sum(is_repaired for *_, is_repaired in updates),) * 2,
         "fault_count": (len(scheduled_ids),) * 2,
         "unscheduled_fault_count": (len(unscheduled_ids),) * 2,
     }
@@ -56,7 +69,7 @@ def is_undisturbed(log: LogReplay, history: History) -> bool:
     """
     return not (
         len(set(log.entry_terms)) > 1
-        or any(entry.unscheduled for entry in _list_fault_entries(log))
+        or any(entry.unscheduled for entry in list_fault_entries(log))
         or history.has_gap_between(0, len(log.epochs))
     )
 
@@ -66,11 +79,15 @@ def _find_unlogged_faults(entries: list[Faults], events: list[FaultEvent]) -> se
     scheduled = {astuple(fault) for entry in entries for fault in entry.scheduled}
     applied_ids = {fault_id for entry in entries for fault_id in entry.applied_ids}
     counts = Counter(astuple(fault)[1:] for entry in entries for fault in entry.unscheduled)
+    updates = {update for entry in entries for update in entry.corrupted_updates}
     unlogged = set()
     for event in events:
         if isinstance(event, UnscheduledFault):
             counts[astuple(event)] -= 1
             if counts[astuple(event)] < 0:
+                unlogged.add(str(event))
+        elif isinstance(event, UpdateCorrupted):
+            if astuple(event) not in updates:
                 unlogged.add(str(event))
         elif isinstance(event, FaultApplied):
             if event.fault_id not in applied_ids:
@@ -84,12 +101,14 @@ def check_logged_faults(
     log: LogReplay, history: History, scenario: Scenario, findings: Findings
 ) -> None:
     """The log of a finished run has every recorded fault, and none that no host recorded."""
-    entries = _list_fault_entries(log)
+    entries = list_fault_entries(log)
     recorded = set(map(astuple, history.list_events(FaultInjected)))
     logged = {astuple(fault) for entry in entries for fault in entry.scheduled}
     if logged and not scenario.faults.has_faults:
         message = "the log has a scheduled fault, but the scenario has none"
         findings.add_violation("fault-mismatch", message)
+    recorded.update(map(astuple, history.list_events(UpdateCorrupted)))
+    logged.update(update for entry in entries for update in entry.corrupted_updates)
     for fields in sorted(logged - recorded, key=str):
         message = f"the log has the fault {fields}, which no host recorded"
         is_in_gap = history.has_gap_between(0, len(log.epochs) + 1)

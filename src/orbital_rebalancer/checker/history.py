@@ -30,12 +30,14 @@ from orbital_rebalancer.records.history import (
     SatelliteEvent,
     StepRepeated,
     UnscheduledFault,
+    UpdateCorrupted,
 )
 from orbital_rebalancer.records.upgrade import require_known_version
+from orbital_rebalancer.scenario.faults import PROCESS_FAULT_KINDS
 
 LAST_EPOCH = sys.maxsize
 
-FaultEvent = FaultInjected | FaultApplied | UnscheduledFault
+FaultEvent = FaultInjected | FaultApplied | UnscheduledFault | UpdateCorrupted
 _Event = TypeVar("_Event", bound=HistoryEvent)
 
 
@@ -170,7 +172,9 @@ class History:
                 self.fault_ids[start.host_index].add(event.fault_id)
                 if event.kind in ("partition", "link_drop"):
                     self.link_faults.append(LinkFault(event, index, self.event_count))
-                elif stations := [node for node in event.targets if node >= self._satellite_count]:
+                elif event.kind in PROCESS_FAULT_KINDS and (
+                    stations := [node for node in event.targets if node >= self._satellite_count]
+                ):
                     outage = replace(event, targets=tuple(stations), includes_coordinator=False)
                     self.link_faults.append(LinkFault(outage, index, self.event_count))
             elif isinstance(event, Elected | Appended | Published | Rewound):

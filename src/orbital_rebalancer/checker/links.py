@@ -9,6 +9,7 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic, report_rows
+from orbital_rebalancer.checker.true_rates import RecordedRates
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.history import ParcelSent
 
@@ -19,17 +20,22 @@ def check_links(
     traffic: Traffic,
     parcels: list[ParcelSent],
     contacts: RecordArray,
+    rates: RecordedRates,
     findings: Findings,
 ) -> None:
     """Check every planned Sent event."""
-    _check_contacts(history, traffic, contacts, findings)
+    _check_contacts(history, traffic, contacts, rates, findings)
     _check_overlaps(log, traffic, parcels, findings)
     _check_faults(log, history, traffic, findings)
     findings.counts["message_count"] = len(history.sent)
 
 
 def _check_contacts(
-    history: History, traffic: Traffic, contacts: RecordArray, findings: Findings
+    history: History,
+    traffic: Traffic,
+    contacts: RecordArray,
+    rates: RecordedRates,
+    findings: Findings,
 ) -> None:
     sent, indices = traffic.sent, traffic.hops["contact"][traffic.hop_indices]
     is_known = (indices >= 0) & (indices < len(contacts))
@@ -50,9 +56,11 @@ def _check_contacts(
             is_lost &= sent["epoch"] >= last_epoch
         findings.unverified["closed-link"] += int(is_lost.sum())
     report_rows(findings, "closed-link", sent, ~is_open & ~is_lost, "is outside its contact")
-    capacities = rows["rate_bps"] * (sent["end_s"] - sent["start_s"] + TIME_TOLERANCE_S)
+    columns = (sent[name] for name in ("source", "target", "start_s", "end_s"))
+    durations_s = rates.compute_nominal_durations("slow_link", *columns)
+    capacities = rows["rate_bps"] * (durations_s + TIME_TOLERANCE_S)
     is_too_fast = is_open & (sent["bits"] > capacities)
-    report_rows(findings, "rate-exceeded", sent, is_too_fast, "exceeds its contact's rate")
+    report_rows(findings, "rate-exceeded", sent, is_too_fast, "exceeds its contact's true rate")
 
 
 def find_overlaps(starts_s: FloatArray, ends_s: FloatArray, *keys: IntArray) -> BoolArray:

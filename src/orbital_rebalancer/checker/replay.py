@@ -43,6 +43,7 @@ from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.training_charges import check_training_charges
 from orbital_rebalancer.checker.transfers import TransferCheck
+from orbital_rebalancer.checker.true_rates import RecordedRates
 from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.history import LoadDebited, Recovered
 from orbital_rebalancer.records.log import Admission
@@ -76,12 +77,15 @@ class Replay:
         self._steps = list_step_intervals(log, history)
         self._traffic = Traffic(log, history, findings)
         nominal_ratio = compute_nominal_ratio(scenario, log)
+        self._rates = RecordedRates(log, history)
         self._bursts = BurstCheck(scenario, log.satellite_count, findings)
         is_lost = self._bursts.is_downlink_lost
         self._bundles = BundleCheck(log, history, contacts, nominal_ratio, is_lost, findings)
         overhead_s = scenario.ground.round_overhead_s
         self._leases = LeaseCheck(log, history, self._bundles, overhead_s, findings)
-        self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
+        self._energy = EnergyCheck(
+            world, log, history, self._traffic, self._bundles, self._rates, findings
+        )
         self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
 
     def check_all(
@@ -116,8 +120,13 @@ class Replay:
             check_repeats(log, history, findings)
             check_parcel_repeats(history, len(terms), findings)
             min_participation = self._scenario.training.min_contributor_share
-            check_contributions(log, history, self._trainings, rates, min_participation, findings)
-            check_links(log, history, self._traffic, self._bundles.parcels, contacts, findings)
+            true_rates, trainings = self._rates, self._trainings
+            check_contributions(
+                log, history, trainings, rates, true_rates, min_participation, findings
+            )
+            check_links(
+                log, history, self._traffic, self._bundles.parcels, contacts, true_rates, findings
+            )
             self._bursts.check_run(history, self._bundles, contacts)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             check_training_charges(self._scenario, log, rates, findings)

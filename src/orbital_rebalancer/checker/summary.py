@@ -17,6 +17,7 @@ from orbital_rebalancer.checker.fault_counts import (
     bound_recorded_faults,
     check_logged_faults,
     count_logged_faults,
+    has_low_income,
     is_undisturbed,
 )
 from orbital_rebalancer.checker.findings import Findings
@@ -316,7 +317,7 @@ def check_summary(
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]
-        is_estimated = log.first_lease or has_prepaid_hops
+        is_estimated = log.first_lease or has_prepaid_hops or has_low_income(log)
         if is_estimated and margins.compute_recorded_bounds:
             # A satellite with a missing debit has only estimates of its margin.
             satellites = np.flatnonzero(_find_missing_debits(log, history, commits))

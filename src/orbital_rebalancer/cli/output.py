@@ -28,7 +28,7 @@ NONZERO_SUMMARY_KEYS = (
     "unscheduled_fault_count", "lost_tile_count", "returned_tile_count", "restored_tile_count",
     "restoration_s", "restoration_energy_wh", "silent_satellites", "missing_tile_counts",
     "recoverable_tile_count", "unverified_tile_count", "zero_recall_classes",
-    "has_unknown_initial_split",
+    "has_unknown_initial_split", "corrupted_update_count", "repaired_update_count",
 )  # fmt: skip
 
 

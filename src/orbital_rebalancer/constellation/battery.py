@@ -18,7 +18,7 @@ TICKS_PER_INTERVAL = 2**TICK_BITS - 1
 UNITS_PER_WATT = 2.0**36
 
 
-def _sum_later_energy_wh(loads: Iterable[Load], time_s: float) -> float:
+def sum_later_energy_wh(loads: Iterable[Load], time_s: float) -> float:
     energy_j = 0.0
     for start_s, end_s, power_w in loads:
         energy_j += power_w * max(end_s - max(start_s, time_s), 0.0)
@@ -58,14 +58,14 @@ class Battery:
         prepaid_loads: Sequence[Load],
     ) -> tuple[float, float]:
         """Return the end level and the margin of EnergyModel.debit_loads."""
-        prepaid_wh = _sum_later_energy_wh(prepaid_loads, start_s) if prepaid_loads else 0.0
+        prepaid_wh = sum_later_energy_wh(prepaid_loads, start_s) if prepaid_loads else 0.0
         end_level_wh, margin_wh, loss_wh = self._integrate(
             level_wh, start_s, end_s, loads, prepaid_wh
         )
         last_s = max([end_s] + [load[1] for load in loads])
         if last_s == end_s:
             return end_level_wh, margin_wh
-        end_level_wh -= _sum_later_energy_wh(loads, end_s)
+        end_level_wh -= sum_later_energy_wh(loads, end_s)
         margin_wh = self._integrate(level_wh, start_s, last_s, loads, prepaid_wh)[1]
         return end_level_wh, min(margin_wh, end_level_wh - (self._reserve_wh + loss_wh))
 

@@ -15,6 +15,8 @@ from orbital_rebalancer.constellation.battery import (
     Battery,
 )
 from orbital_rebalancer.constellation.income import HOUR_S, IncomeProfile
+from orbital_rebalancer.constellation.true_battery import TrueBattery
+from orbital_rebalancer.constellation.true_rates import FactorProfile
 from orbital_rebalancer.records.arrays import LOAD
 
 
@@ -50,6 +52,8 @@ class EnergyModel:
     """Disjoint SUNLIGHT rows in [0, end_s], ordered by satellite and time."""
     end_s: float
     """The end of the known sunlight. Floors look no further; later times count as eclipse."""
+    income_factors: FactorProfile | None = None
+    """Of the true income, for the model of one satellite. Only battery applies them."""
 
     @cached_property
     def _income(self) -> IncomeProfile:
@@ -64,13 +68,16 @@ class EnergyModel:
     def battery(self) -> Battery:
         """The scalar form of a model of one satellite."""
         columns = self.battery_wh, self.reserve_wh, self.compute_w, self.transmit_w, self.receive_w
-        return Battery(self._income, *(column.item() for column in columns))
+        parameters = (column.item() for column in columns)
+        if self.income_factors is None:
+            return Battery(self._income, *parameters)
+        return TrueBattery(self.income_factors, self.idle_w.item(), self._income, *parameters)
 
     @cached_property
     def _sunlight_offsets(self) -> IntArray:
         return self.sunlight["satellite"].searchsorted(np.arange(len(self.period_s) + 1))
 
-    def select(self, satellite: int) -> "EnergyModel":
+    def select(self, satellite: int, income_factors: FactorProfile | None = None) -> "EnergyModel":
         """Return the model of one satellite, which has index 0 in it."""
         first, stop = self._sunlight_offsets[satellite : satellite + 2]
         sunlight = self.sunlight[first:stop].copy()
@@ -78,9 +85,9 @@ class EnergyModel:
         parameters = {
             field.name: getattr(self, field.name)[satellite : satellite + 1]
             for field in fields(self)
-            if field.name not in ("sunlight", "end_s")
+            if field.name not in ("sunlight", "end_s", "income_factors")
         }
-        model = replace(self, sunlight=sunlight, **parameters)
+        model = replace(self, sunlight=sunlight, income_factors=income_factors, **parameters)
         _ = model.battery  # here, so that forked processes share the profile
         return model
 

@@ -219,6 +219,7 @@ def _build_energy_model(
         period_s=period_s,
         sunlight=sunlight,
         end_s=end_s,
+        income_factors=None,
     )
 
 

@@ -1,4 +1,4 @@
-"""The bursts in which links and satellites fail, from the shares in [faults].
+"""The bursts in which links and satellites fail, and the bit flips, from the shares in [faults].
 
 A burst is a function of the seed, the nodes and the mission time. It needs no state and no message,
 so every process, host and restart agrees on it, at a cost that does not grow with the horizon.
@@ -19,7 +19,7 @@ GROUP_COUNT = 16
 of a tick, so the number of faults and boundaries does not grow with the fleet."""
 MAX_IDLE_TICK_COUNT = 1024
 """Bounds the search for the next outage."""
-_LINK_STREAM, _SATELLITE_STREAM = 1, 2
+_LINK_STREAM, _SATELLITE_STREAM, _FLIP_STREAM = 1, 2, 3
 _MASK = 2**64 - 1
 
 
@@ -54,6 +54,19 @@ class LinkBursts:
         phase = _scale_to_unit(key)
         first, last = (math.floor(time_s / settings.burst_s + phase) for time_s in (start_s, end_s))
         return any(_scale_to_unit(_mix_bits(key, slot)) < share for slot in range(first, last + 1))
+
+
+class BitFlips:
+    def __init__(self, scenario: Scenario) -> None:
+        self._share = scenario.faults.bit_flip_share
+        self._key = _mix_bits(scenario.seed, _FLIP_STREAM)
+
+    def draw_flip(self, satellite: int, epoch: int, is_scheduled: bool) -> int | None:
+        """Return the seed that selects the inverted bit, or None if the update stays intact."""
+        if not (is_scheduled or self._share):
+            return None
+        bits = _mix_bits(self._key, satellite << 32 | epoch)
+        return _mix_bits(bits, 0) if is_scheduled or _scale_to_unit(bits) < self._share else None
 
 
 class SatelliteOutages:

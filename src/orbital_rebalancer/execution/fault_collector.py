@@ -24,12 +24,13 @@ from orbital_rebalancer.records.history import (
     Recovered,
     Stored,
     UnscheduledFault,
+    UpdateCorrupted,
 )
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, LIVE_DISK_FAULT_KINDS
 
 STORE_EVENT_TYPES = (DiskDamaged, FileDamaged, FaultApplied, Recovered, Stored, Deleted)
 _HOST_EVENT_TYPES = (HostStarted, HostZeroSeen, EpochStarted, FaultInjected, UnscheduledFault)
-EVENT_TYPES = _HOST_EVENT_TYPES + STORE_EVENT_TYPES
+EVENT_TYPES = (*_HOST_EVENT_TYPES, *STORE_EVENT_TYPES, UpdateCorrupted)
 """The events that FaultCollector reads."""
 
 _StoreEvent = DiskDamaged | FileDamaged | FaultApplied | Recovered | Stored | Deleted
@@ -135,6 +136,8 @@ class FaultCollector:
                     self._end_recoveries()
                 case FaultInjected():
                     self._add_scheduled_fault(event)
+                case UpdateCorrupted():
+                    self.faults.corrupted_updates.add(msgspec.structs.astuple(event))
                 case UnscheduledFault():
                     self._failure_counts[source] += 1
                     fault_id = f"{source}-{self._failure_counts[source]}"

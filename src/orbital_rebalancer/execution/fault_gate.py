@@ -5,16 +5,33 @@ The decision depends on an effect's mission time alone, never on the order of ex
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
-from orbital_rebalancer.execution.bursts import LinkBursts
+import numpy as np
+
+from orbital_rebalancer.constellation.true_rates import TrueRates
+from orbital_rebalancer.execution.bursts import BitFlips, LinkBursts
 from orbital_rebalancer.protocol.effects import Effect, Send, StageTiles
+from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.scenario.faults import PROCESS_FAULT_KINDS, Fault
 
+TIME_TOLERANCE_S = 1e-7
 
-def _get_time_s(effect: Effect) -> float:
+
+def get_effect_time_s(effect: Effect) -> float:
     """Return the mission time at which effect completes, or -inf if it has none."""
     return getattr(effect.message if isinstance(effect, Send) else effect, "time_s", -math.inf)
+
+
+class TrueWorld(NamedTuple):
+    """The faults that follow from the job alone, and so need not be armed."""
+
+    bursts: LinkBursts | None
+    flips: BitFlips
+    rates: TrueRates
+    read_contact: Callable[[int], bytes]
+    """Returns the CONTACT row with an index."""
 
 
 class FaultGate:
@@ -25,11 +42,12 @@ class FaultGate:
         faults: Iterable[Fault],
         satellite: int | None,
         satellite_count: int,
-        bursts: LinkBursts | None = None,
+        world: TrueWorld | None = None,
     ) -> None:
-        self._satellite_count, self._bursts = satellite_count, bursts
+        self._satellite, self._satellite_count, self._world = satellite, satellite_count, world
+        self._has_flip = False
         self._stream_cuts_s: dict[tuple[int, int, int], float] = {}
-        """By source, target and hop kind, the first message that a burst has interrupted."""
+        """By source, target and hop kind, the first message of a stream that was lost."""
         self._stop_s = self._full_from_s = math.inf
         self._link_faults: list[tuple[Fault, frozenset[int]]] = []
         self._process_faults: list[Fault] = []
@@ -45,6 +63,8 @@ class FaultGate:
                 self._link_faults.append((fault, frozenset(fault.targets)))
             elif fault.kind == "full_disk" and is_own:
                 self._full_from_s = fault.time_s
+            elif fault.kind == "bit_flip" and is_own:
+                self._has_flip = True
 
     @property
     def has_process_fault(self) -> bool:
@@ -53,7 +73,7 @@ class FaultGate:
 
     def admit_effect(self, effect: Effect) -> bool:
         """Whether effect completes before the node stops, its link is cut or its disk is full."""
-        time_s = _get_time_s(effect)
+        time_s = get_effect_time_s(effect)
         if isinstance(effect, Send) and self._is_send_cut(effect, time_s):
             return False
         # A failed append would also discard the chunks that happen to have arrived before it.
@@ -62,20 +82,48 @@ class FaultGate:
         return time_s < self._stop_s
 
     def _is_send_cut(self, send: Send, time_s: float) -> bool:
-        """A stream does not continue after a burst, since its receiver has timed out."""
+        """A stream ends with a burst or a late message, since its receiver then times out."""
         source, target = send.message.source, send.target
-        if self._bursts is not None:
-            stream = source, target, send.kind
-            if self._stream_cuts_s.get(stream, math.inf) <= time_s:
-                return True
-            if self._bursts.is_link_down(source, target, min(send.start_s, time_s), time_s):
-                self._stream_cuts_s[stream] = time_s
-                return True
+        if self._stream_cuts_s.get(stream := (source, target, send.kind), math.inf) <= time_s:
+            return True
+        if self._is_late(send, time_s) or self._has_burst(source, target, send.start_s, time_s):
+            self._stream_cuts_s[stream] = time_s
+            return True
         return self._has_link_fault(source, target, time_s)
+
+    def _is_late(self, send: Send, end_s: float) -> bool:
+        """Whether the link's true rate is too low for send to end by end_s."""
+        world = self._world
+        if world is None or not (factors := world.rates.get_link(send.message.source, send.target)):
+            return False
+        if send.contact == LOOPBACK_CONTACT or factors.compute_mean(send.start_s, end_s) == 1:
+            return False
+        row = np.frombuffer(world.read_contact(send.contact), CONTACT)
+        nominal_s = send.bits / float(row["rate_bps"][0]) - TIME_TOLERANCE_S
+        return nominal_s > factors.compute_mean(send.start_s, end_s) * (end_s - send.start_s)
+
+    def _has_burst(self, source: int, target: int, start_s: float, end_s: float) -> bool:
+        bursts = self._world.bursts if self._world else None
+        return bursts is not None and bursts.is_link_down(
+            source, target, min(start_s, end_s), end_s
+        )
+
+    def draw_flip(self, epoch: int) -> int | None:
+        """Return the seed of the bit that is inverted in the satellite's update, if any."""
+        if self._world is None or self._satellite is None:
+            return None
+        return self._world.flips.draw_flip(self._satellite, epoch, self._has_flip)
+
+    def measure_link(self, source: int, target: int, time_s: float) -> float:
+        """Return an open contact's true rate over its planned one. Without a carrier, that is 0."""
+        if not self.has_carrier(source, target, time_s):
+            return 0.0
+        factors = self._world.rates.get_link(source, target) if self._world else None
+        return factors.get_factor(time_s) if factors else 1.0
 
     def is_disk_full(self, effect: Effect) -> bool:
         """Whether a full_disk fault has begun when effect completes."""
-        return self._full_from_s <= _get_time_s(effect)
+        return self._full_from_s <= get_effect_time_s(effect)
 
     def is_parcel_blocked(self, source: int, target: int, start_s: float, time_s: float) -> bool:
         """For the coordinator's gate. Under a lease, its own fault is an outage of all stations."""
@@ -86,10 +134,8 @@ class FaultGate:
         self, source: int, target: int, time_s: float, start_s: float = math.inf
     ) -> bool:
         """Whether the link between two nodes is down at time_s, or has been since start_s."""
-        interval_s = min(start_s, time_s), time_s
-        if self._bursts is not None and self._bursts.is_link_down(source, target, *interval_s):
-            return True
-        return self._has_link_fault(source, target, time_s)
+        has_burst = self._has_burst(source, target, start_s, time_s)
+        return has_burst or self._has_link_fault(source, target, time_s)
 
     def has_carrier(self, source: int, target: int, time_s: float) -> bool:
         """Whether an open contact between two nodes works at time_s: its link, and both ends."""

@@ -14,10 +14,18 @@ import msgspec
 from orbital_rebalancer.execution.bursts import SatelliteOutages
 from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.records.history import FaultInjected
-from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
+from orbital_rebalancer.scenario.faults import (
+    DAMAGING_FAULT_KINDS,
+    DISK_FAULT_KINDS,
+    OLD_COPY_FAULT_KINDS,
+    PROCESS_FAULT_KINDS,
+    RATE_FAULT_KINDS,
+    Fault,
+)
 
 ROUNDING_TOLERANCE_S = 1e-6
 """A commit's time is a sum of durations, so it can precede a charged fault's end_s by this much."""
+_DISABLING_KINDS = {*PROCESS_FAULT_KINDS, *DISK_FAULT_KINDS}
 
 
 class Boundary(NamedTuple):
@@ -68,7 +76,7 @@ def _has_ended(fault: Fault, time_s: float) -> bool:
 
 def _build_event(key: str, fault: Fault) -> FaultInjected:
     targets = (fault.targets, fault.includes_coordinator)
-    return FaultInjected(key, fault.kind, *targets, fault.time_s, fault.duration_s)
+    return FaultInjected(key, fault.kind, *targets, fault.time_s, fault.duration_s, fault.factor)
 
 
 class FaultSchedule:
@@ -91,7 +99,7 @@ class FaultSchedule:
             (
                 index
                 for index, fault in enumerate(faults)
-                if fault.targets or fault.includes_coordinator
+                if (fault.targets or fault.includes_coordinator) and fault.kind != "bit_flip"
             ),
             key=lambda index: (_get_activation_s(faults[index]), index),
         )[::-1]
@@ -136,6 +144,9 @@ class FaultSchedule:
             if not fault.roles or self._is_between_plans(index, random_faults, reached_s):
                 new[f"row-{index}"] = fault
         self._known_ids.update(new)
+        # TrueRates applies these. They are only recorded.
+        rate_faults = [item for item in new.items() if item[1].kind in RATE_FAULT_KINDS]
+        new = {key: fault for key, fault in new.items() if fault.kind not in RATE_FAULT_KINDS}
         if not self._has_begun:
             self._has_begun = True
             self._skip_earlier_faults(new, reached_s)
@@ -166,7 +177,8 @@ class FaultSchedule:
         due = sorted(
             (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
         )
-        boundary = Boundary([], snapshots, [], set(), set(), [], None, 0.0)
+        begun = [_build_event(*item) for item in rate_faults]
+        boundary = Boundary(begun, snapshots, [], set(), set(), [], None, 0.0)
         unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
@@ -258,7 +270,7 @@ class FaultSchedule:
             firing_s = math.nextafter(fault.time_s, math.inf)
             end_s = max(fault.end_s, firing_s)
             times_s += fault.time_s, firing_s, end_s
-            if fault.time_s <= boundary_s and fault.kind not in ("partition", "link_drop"):
+            if fault.time_s <= boundary_s and fault.kind in _DISABLING_KINDS:
                 for target in fault.targets:
                     ends_s = recoveries_s if target < satellite_count else stations_s
                     ends_s[target] = max(end_s, ends_s.get(target, 0.0))
@@ -286,7 +298,7 @@ class FaultSchedule:
         self._begin_fault(key, fault, boundary)
         if fault.time_s < start_s and key not in self._fired_ids:
             self._fired_ids.add(key)
-            if fault.kind not in ("pause", "partition", "link_drop", "full_disk"):
+            if fault.kind == "crash" or fault.kind in DAMAGING_FAULT_KINDS:
                 boundary.fired.extend((key, fault, satellite) for satellite in satellites)
         if key in self._fired_ids and fault.end_s <= start_s:
             return

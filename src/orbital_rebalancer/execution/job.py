@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -10,12 +10,14 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.true_rates import TrueRates
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.execution.bursts import LinkBursts, SatelliteOutages
-from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.bursts import BitFlips, LinkBursts, SatelliteOutages
+from orbital_rebalancer.execution.fault_gate import FaultGate, TrueWorld
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
+from orbital_rebalancer.execution.throttle import measure_training
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -28,6 +30,7 @@ from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Genesis, get_stopping_limits
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
@@ -36,6 +39,7 @@ from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.tile_store import TileStore
+from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
 from orbital_rebalancer.training.export import encode_model
 from orbital_rebalancer.training.trainer import Trainer
 
@@ -98,17 +102,30 @@ class Job:
 
     @property
     def has_faults(self) -> bool:
-        settings = self.scenario.faults
-        return bool(self.faults) or settings.has_random_faults or settings.has_bursts
+        return bool(self.faults) or self.scenario.faults.has_seeded_faults
 
     @cached_property
-    def _link_bursts(self) -> LinkBursts | None:
+    def true_world(self) -> TrueWorld:
         scenario, count = self.scenario, self.world.satellite_count
-        return LinkBursts(scenario, count) if scenario.faults.has_link_bursts else None
+        bursts = LinkBursts(scenario, count) if scenario.faults.has_link_bursts else None
+        rates, contacts = TrueRates(self.faults, count), self.world.contacts
+        return TrueWorld(
+            bursts, BitFlips(scenario), rates, lambda index: contacts.get_row(index).tobytes()
+        )
 
-    def build_gate(self, armed_faults: Iterable[Fault], satellite: int | None) -> FaultGate:
-        """Return the gate of satellite or, if that is None, of the coordinator."""
-        return FaultGate(armed_faults, satellite, self.world.satellite_count, self._link_bursts)
+    def build_gate(
+        self,
+        armed_faults: Iterable[Fault],
+        satellite: int | None,
+        read_contact: Callable[[int], bytes] | None = None,
+    ) -> FaultGate:
+        """Return the gate of satellite or, if that is None, of the coordinator.
+
+        A process that does not generate the contact plan passes read_contact.
+        """
+        world = self.true_world
+        world = world._replace(read_contact=read_contact) if read_contact else world
+        return FaultGate(armed_faults, satellite, self.world.satellite_count, world)
 
     def build_fault_schedule(
         self, satellites: range, checkpoint: FaultCheckpoint | None
@@ -122,7 +139,8 @@ class Job:
     def get_energy_model(self, satellite: int) -> EnergyModel:
         """Return the model of satellite alone, which is built once."""
         if satellite not in self._energy_models:
-            self._energy_models[satellite] = self.world.energy.select(satellite)
+            factors = self.true_world.rates.get_income(satellite)
+            self._energy_models[satellite] = self.world.energy.select(satellite, factors)
         return self._energy_models[satellite]
 
     def build_world_record(self) -> WorldRecord:
@@ -149,7 +167,7 @@ class Job:
                 and hop.bits / rate_bps <= hop.end_s - hop.start_s + _TIME_TOLERANCE_S
             )
 
-        return SatelliteConfig(
+        config = SatelliteConfig(
             satellite=satellite,
             seed=self.scenario.seed,
             class_offsets=self.class_offsets,
@@ -161,6 +179,16 @@ class Job:
             has_archive=self.scenario.ground.archive,
             is_link_open=is_link_open,
         )
+        if (factors := self.true_world.rates.get_processor(satellite)) is None:
+            return config
+        speed = float(self.world.tiles_per_s[satellite])
+        return replace(
+            config, measure_training=partial(measure_training, factors, speed, self._compute_cost)
+        )
+
+    def _compute_cost(self, recipe: Recipe) -> RoundCost:
+        layout = self.trainer.model.layout
+        return compute_round_cost(recipe, layout, self.scenario, self.world.median_tiles_per_s)
 
     def build_restoration_planner(self, target_s: float | None) -> EpochPlanner:
         return RestorationPlanner(self.scenario, self.world, target_s)

@@ -7,6 +7,7 @@ from typing import Any, Protocol
 import msgspec
 
 from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.execution.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -29,7 +30,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import HistoryEvent, Sent
+from orbital_rebalancer.records.history import HistoryEvent, Sent, UpdateCorrupted
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import NamedTensors
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
@@ -54,6 +55,9 @@ class Environment(Protocol):
 class SatelliteEnvironment(Environment, Protocol):
     def admit_effect(self, effect: effects.Effect) -> bool:
         """Return False if a scheduled fault prevents effect."""
+
+    def get_gate(self) -> FaultGate:
+        """Return the faults of the present attempt."""
 
     def read_gauge(self) -> Gauge | None:
         """Return what write_gauge was last given. Faults of the satellite's disk spare it."""
@@ -142,6 +146,8 @@ class SatelliteExecutor:
         self._role: RoleExecutor | None = None
         self._training: tuple[effects.Effects[None], int] | None = None
         """The handler that awaits finish_training, and its model version."""
+        self._flip_seed: int | None = None
+        self._shutdown: effects.ShutDown | None = None
 
     def handle_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
         """Process a message or an expired deadline."""
@@ -159,7 +165,7 @@ class SatelliteExecutor:
             self._environment.build_leader_config(),
             self.machine,
             PartStore(self._store.disk, self._store.record_damage, self._store.verify_disk),
-            self._environment.admit_effect,
+            self._admit_effect,
             self.execute_effect,
         )
         return self._role
@@ -190,6 +196,9 @@ class SatelliteExecutor:
         """Continue after start_training. result is None if the step has diverged."""
         assert self._training is not None
         (handler, model_version), self._training = self._training, None
+        if result is not None and (result.is_repaired or self._flip_seed is not None):
+            event = UpdateCorrupted(self._satellite, self.machine.tag.epoch, result.is_repaired)
+            self._environment.record_event(event)
         if result is not None and result.client_state:
             save_client_state(self._store.disk, model_version, result.client_state)
         effects.run_effects(handler, self.execute_effect, result)
@@ -213,12 +222,26 @@ class SatelliteExecutor:
         if self._role is not None:
             self._role.poll_reports()
 
+    def _admit_effect(self, effect: effects.Effect) -> bool:
+        is_admitted, shutdown = self._environment.admit_effect(effect), self._shutdown
+        if shutdown is None:
+            return is_admitted
+        return is_admitted and not shutdown.start_s <= get_effect_time_s(effect) <= shutdown.end_s
+
     def execute_effect(self, effect: effects.Effect) -> Any:
         """Carry out one effect and return its result."""
-        is_admitted = self._environment.admit_effect(effect)
+        is_admitted = self._admit_effect(effect)
         if (execute := _EFFECT_HANDLERS.get(type(effect))) is None:
             raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
         return execute(self, effect, is_admitted)
+
+    def _prepare_training(self, effect: effects.Train, _: bool) -> None:
+        """The caller of start_training computes the result."""
+        self._flip_seed = self._environment.get_gate().draw_flip(self.machine.tag.epoch)
+        effect.step.flip_seed = self._flip_seed
+
+    def _shut_down(self, effect: effects.ShutDown, _: bool) -> None:
+        self._shutdown = effect
 
     def _send_call(self, call: effects.SendCall, _: bool) -> None:
         self._call_tags[call.endpoint] = call.message.tag
@@ -267,7 +290,8 @@ _EFFECT_HANDLERS: dict[type, Callable[[SatelliteExecutor, Any, bool], Any]] = {
     effects.ReconcileStore: SatelliteExecutor._reconcile_store,
     effects.LoadClientState: SatelliteExecutor._load_client_state,
     effects.AdvanceTime: lambda self, effect, is_admitted: is_admitted,
-    effects.Train: lambda *_: None,  # The caller of start_training computes the result.
+    effects.Train: SatelliteExecutor._prepare_training,
+    effects.ShutDown: SatelliteExecutor._shut_down,
     effects.ReadGauge: lambda self, *_: self._environment.read_gauge(),
     effects.Record: lambda self, effect, _: self._environment.record_event(effect.event),
     effects.Notify: lambda self, effect, _: self._environment.send_notification(

@@ -8,6 +8,7 @@ import msgspec
 from orbital_rebalancer.constellation.battery import Load as Load
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.constellation.true_battery import TrueBattery
 from orbital_rebalancer.protocol.messages import LeaseHeader, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.records.arrays import HopKind
@@ -56,11 +57,29 @@ def _integrate_loads(
     loads: list[Load],
 ) -> tuple[float, float]:
     """Return the level at the end of interval_s, without what loads draw later, and the margin."""
-    prepaid_loads = account.prepaid_loads if account else []
-    if account and account.reservations:
-        reserved = [load for reservation in account.reservations for load in reservation.loads]
-        prepaid_loads = reserved + prepaid_loads
-    return energy.battery.debit_loads(level_wh, *interval_s, loads, prepaid_loads)
+    return energy.battery.debit_loads(level_wh, *interval_s, loads, _list_prepaid_loads(account))
+
+
+def _list_prepaid_loads(account: Account | None, omitted_epoch: int = 0) -> list[Load]:
+    if account is None:
+        return []
+    reservations = (item for item in account.reservations if item.epoch != omitted_epoch)
+    return [load for item in reservations for load in item.loads] + account.prepaid_loads
+
+
+def find_shutdown_s(
+    energy: EnergyModel,
+    account: Account | None,
+    tag: Tag,
+    level_wh: float,
+    interval_s: tuple[float, float],
+    loads: list[Load],
+) -> float:
+    """Return when the gauge reaches the reserve in the attempt tag, or inf if it does not."""
+    battery = energy.battery
+    assert isinstance(battery, TrueBattery)
+    prepaid_loads = _list_prepaid_loads(account, 0 if tag.attempt else tag.epoch)
+    return battery.find_shutdown_s(level_wh, *interval_s, loads, prepaid_loads)
 
 
 def get_start_level_wh(
@@ -101,6 +120,9 @@ def admit_actions(
         return Debit(msgspec.structs.replace(account, term=tag.term), level_wh, admission, loads)
     if lease and account and (account.time_s > header.start_s or account.lease > lease.number):
         return None  # another fork occupies the satellite, or the plan's lease is revoked
+    battery = energy.battery
+    if isinstance(battery, TrueBattery) and account and account.time_s > header.start_s:
+        return None  # bound_wh assumes the forecast income, and the gauge has moved on
     level_wh = get_start_level_wh(energy, account, header.start_s, bound_wh)
     is_processor_busy = lease and account and training and training[0] < account.compute_end_s
     for admission in [Admission.RELAY_ONLY] if is_processor_busy else Admission:
@@ -109,7 +131,12 @@ def admit_actions(
         end_level_wh, margin_wh = _integrate_loads(
             energy, account, level_wh, (header.start_s, end_s), loads
         )
-        if margin_wh >= 0:
+        expected_margin_wh = margin_wh
+        if isinstance(battery, TrueBattery):  # the satellite cannot know its later income
+            expected_margin_wh = battery.forecast_margin_wh(
+                level_wh, header.start_s, end_s, loads, _list_prepaid_loads(account)
+            )
+        if expected_margin_wh >= 0:
             if account is not None and account.time_s > end_s:
                 # A later amendment is already debited, from a bound that included this plan.
                 end_s, end_level_wh = account.time_s, account.level_wh
@@ -172,7 +199,8 @@ def apply_gauge(
     """
     if gauge is None:
         time_s = max(time_s, account.time_s if account else 0.0)
-        gauge = Gauge(time_s, energy.get_floors(time_s).item(), 0.0, time_s, time_s)
+        lowest_wh = energy.reserve_wh if energy.income_factors else energy.get_floors(time_s)
+        gauge = Gauge(time_s, lowest_wh.item(), 0.0, time_s, time_s)
     elif account and (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh):
         return msgspec.structs.replace(account, clock_s=max(account.clock_s, gauge.clock_s))
     return msgspec.structs.replace(account or EMPTY_ACCOUNT, **gauge._asdict())

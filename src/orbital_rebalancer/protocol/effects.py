@@ -22,7 +22,7 @@ from orbital_rebalancer.protocol.messages import (
     Tag,
     Tick,
 )
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
@@ -59,6 +59,8 @@ class Send(Effect, frozen=True):
     kind: HopKind
     start_s: float
     bits: float
+    contact: int = LOOPBACK_CONTACT
+    """Of the hop. The default is for a message that uses no link."""
 
 
 class Notify(Effect, frozen=True):
@@ -77,6 +79,13 @@ class AdvanceTime(Effect, frozen=True):
     """Result: whether the node runs until time_s, or is stopped earlier by a scheduled fault."""
 
     time_s: float
+
+
+class ShutDown(Effect, frozen=True):
+    """The battery reaches its reserve at start_s. No effect from then up to end_s takes place."""
+
+    start_s: float
+    end_s: float
 
 
 class SaveAccount(Effect, frozen=True):

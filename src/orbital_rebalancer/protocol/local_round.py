@@ -4,6 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+import numpy as np
+
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import subtract_ranges
@@ -22,6 +24,22 @@ from orbital_rebalancer.training.model import Model
 
 MIN_RELEASED_PARAMETER_COUNT = 2**20
 """The update of a smaller model stays in memory until the next epoch."""
+
+
+class FinishedWork(NamedTuple):
+    """What a throttled processor has achieved by the end of its training interval."""
+
+    factor: float
+    """Its mean speed over the nominal one."""
+    max_sample_count: int
+
+    def limit_quotas(self, quotas: list[int], key: tuple[int, int, int]) -> list[int]:
+        """Return the finished samples of each class. They are a random subset, seeded by key."""
+        if self.max_sample_count >= sum(quotas):
+            return quotas
+        rng = np.random.default_rng([*key, *b"throttle"])
+        counts: list[int] = rng.multivariate_hypergeometric(quotas, self.max_sample_count).tolist()
+        return counts
 
 
 class Contribution(NamedTuple):

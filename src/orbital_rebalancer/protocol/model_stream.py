@@ -40,7 +40,7 @@ def _build_send(
     share = header.chunks_per_piece / len(_get_chunk_range(header, hop.transfer))
     start_s, end_s, bits = hop.slice_interval(index * share, (index + (data is not None)) * share)
     chunk = ModelChunk(tag, hop.source, end_s, hop.transfer, index, data)
-    return Send(hop.target, chunk, HopKind(hop.kind), start_s, bits)
+    return Send(hop.target, chunk, HopKind(hop.kind), start_s, bits, hop.contact)
 
 
 def send_broadcast(

@@ -234,5 +234,5 @@ def forward_plan(
         share = header.round.chunks_per_piece / CHUNK_COUNT if hop.has_model else 1
         start_s, end_s, bits = hop.slice_interval(0, share)
         message = PlanMessage(tag, hop.source, end_s, header, subtree, piece)
-        yield Send(child, message, HopKind.BROADCAST, start_s, bits)
+        yield Send(child, message, HopKind.BROADCAST, start_s, bits, hop.contact)
         position += subtree_size

@@ -25,6 +25,7 @@ from orbital_rebalancer.protocol.admission import (
     admit_loads,
     apply_gauge,
     find_rival,
+    find_shutdown_s,
     get_start_level_wh,
     note_refusal,
     update_reservations,
@@ -41,9 +42,10 @@ from orbital_rebalancer.protocol.effects import (
     ReconcileStore,
     Record,
     SaveAccount,
+    ShutDown,
     VerifyDisk,
 )
-from orbital_rebalancer.protocol.local_round import Contribution, train_round
+from orbital_rebalancer.protocol.local_round import Contribution, FinishedWork, train_round
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -78,6 +80,7 @@ from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_e
 from orbital_rebalancer.records.arrays import DISPATCH, HOP, HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
 from orbital_rebalancer.training.client_round import ClientResult, compute_update
 from orbital_rebalancer.training.model import Model
@@ -105,6 +108,8 @@ class SatelliteConfig:
     is_link_open: Callable[[Hop], bool]
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of client_round.compute_update."""
+    measure_training: Callable[[Recipe, float, float], FinishedWork | None] = lambda *_: None
+    """Returns what the processor has finished in a past interval, if it was throttled."""
     has_archive: bool = True
     read_stale_releases: Callable[[], dict[int, Ranges]] = dict
     """Returns, by epoch, the tiles that their owners may have lost after reporting in or before it.
@@ -123,6 +128,7 @@ class EpochResult:
     contribution: Contribution | None = None
     has_diverged: bool = False
     refusals: dict[int, Admission] = field(default_factory=dict)
+    processor_factor: float | None = None
 
 
 class ListedTiles(NamedTuple):
@@ -245,7 +251,10 @@ class SatelliteMachine:
         if not (yield AdvanceTime(end_s)):
             yield from self._report_if_complete()
             return
-        version = plan.header.model_version
+        version, quotas = plan.header.model_version, execution.part.sample_counts
+        if work := config.measure_training(plan.header.round.recipe, start_s, end_s):
+            self._result.processor_factor = work.factor
+            quotas = work.limit_quotas(quotas, (config.seed, config.satellite, plan.tag.epoch))
         try:
             contribution = yield from train_round(
                 config.model,
@@ -253,7 +262,7 @@ class SatelliteMachine:
                 broadcast,
                 execution.trainable,
                 config.class_offsets,
-                execution.part.sample_counts,
+                quotas,
                 (config.seed, config.satellite),
                 end_s,
                 config.compute_update,
@@ -381,6 +390,11 @@ class SatelliteMachine:
             account = yield from self.read_account(tick.start_s)
             yield from self._save_account(replace(account, tick_end_s=tick.end_s), tick.start_s)
         buffer, interval_s = (yield GetTransferBuffer()), (tick.start_s, tick.end_s)
+        if self._config.energy.income_factors:
+            account = yield from self.read_account(tick.start_s)
+            if account.time_s <= tick.start_s:  # otherwise another fork's plan has watched it
+                level_wh = get_start_level_wh(self._config.energy, account, tick.start_s, math.inf)
+                yield from self._watch_gauge(level_wh, interval_s, [])
         self._unplanned_relay = self._build_tile_relay(interval_s, [], [], buffer)
         yield from self._unplanned_relay.start_streams()
         yield from self._dispatch_event(tick)
@@ -435,6 +449,7 @@ class SatelliteMachine:
             if header.start_s < self._tick_end_s:
                 return None  # its links serve the reservations of another fork
             self.earlier_deadline_s = header.lease.earlier_deadline_s
+        if header.lease is not None or config.energy.income_factors:
             self._account = yield from self.read_account(header.start_s)
         previous_account = self._account
         if (debit := (yield from self._debit_part(plan, part))) is None:
@@ -507,9 +522,19 @@ class SatelliteMachine:
         if not (yield from self._save_account(account, plan.time_s)):
             return None
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
+        if self._config.energy.income_factors:
+            yield from self._watch_gauge(level_wh, (header.start_s, header.deadline_s), loads)
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
         return level_wh, admission, reservations
+
+    def _watch_gauge(
+        self, level_wh: float, interval_s: tuple[float, float], loads: list[Load]
+    ) -> Effects[None]:
+        """If the income falls short within interval_s, stop at the reserve for the rest of it."""
+        energy, account = self._config.energy, self._account
+        shutdown_s = find_shutdown_s(energy, account, self.tag, level_wh, interval_s, loads)
+        yield ShutDown(shutdown_s, interval_s[1])
 
     def _reconcile_store(self, plan: PlanMessage, unsettled: Ranges) -> Effects[None]:
         """Delete the copies that plan no longer lists, unless it is behind another fork's."""
@@ -640,6 +665,7 @@ class SatelliteMachine:
             rival=find_rival(self._account, execution.plan.header.start_s),
             unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
             unused_allowance_wh=compute_unused_allowance_wh(self._account, execution.plan.header),
+            processor_factor=result.processor_factor,
         )
 
     def _list_unlisted_copies(

@@ -121,7 +121,7 @@ class SumRelay:
             )
             self._chunk_count += 1
             chunk = SumChunk(self._tag, self._hop.source, end_s, index, piece)
-            yield Send(self._hop.target, chunk, HopKind.REDUCE, start_s, bits)
+            yield Send(self._hop.target, chunk, HopKind.REDUCE, start_s, bits, self._hop.contact)
 
     def build_report_send(self, report: NodeReport | None, update: PackedUpdate | None) -> Send:
         """End the stream. Call this after build_chunk_sends, once no child is awaited."""
@@ -139,7 +139,7 @@ class SumRelay:
             reports = truncate_reports(reports, byte_count)
         start_s, end_s, bits = hop.slice_interval(self._get_share(self._chunk_count), 1)
         message = ReportMessage(self._tag, hop.source, end_s, reports, piece, missed_hops)
-        return Send(hop.target, message, HopKind.REDUCE, start_s, bits)
+        return Send(hop.target, message, HopKind.REDUCE, start_s, bits, hop.contact)
 
     def _is_streaming(self, child: int) -> bool:
         """Whether the sum of child, which is awaited, has started and is forwarded on arrival."""

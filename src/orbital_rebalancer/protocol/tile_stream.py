@@ -52,7 +52,8 @@ class TileStream(NamedTuple):
         hop, end_s = self.hop, self.get_time_s(fragments.stop_offset)
         chunk = TileChunk(tag, hop.source, end_s, self.plan_epoch, hop.transfer, fragments)
         bits = hop.bits * (fragments.stop - fragments.first) / self.fragment_count
-        return Send(hop.target, chunk, HopKind.TILES, self.get_time_s(fragments.offset), bits)
+        start_s = self.get_time_s(fragments.offset)
+        return Send(hop.target, chunk, HopKind.TILES, start_s, bits, hop.contact)
 
     def send_end(self, tag: Tag, time_s: float) -> Send:
         """End the stream for this execution, which stands in for the receiver's timeout."""

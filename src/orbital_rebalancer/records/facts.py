@@ -25,6 +25,7 @@ class ScheduledFault(msgspec.Struct, frozen=True):
     includes_coordinator: bool
     time_s: float
     duration_s: float
+    factor: float = 1.0
 
 
 class RealFault(msgspec.Struct, frozen=True):
@@ -35,6 +36,10 @@ class RealFault(msgspec.Struct, frozen=True):
     cause: str
 
 
+CorruptedUpdate = tuple[int, int, bool]
+"""(satellite, epoch, is_repaired), as in the event UpdateCorrupted."""
+
+
 class Faults(Fact, frozen=True, kw_only=True, tag="faults"):
     """Faults that no earlier entry has. The leader appends it."""
 
@@ -42,9 +47,12 @@ class Faults(Fact, frozen=True, kw_only=True, tag="faults"):
     applied_ids: tuple[str, ...] = ()
     """The scheduled faults that have damaged a disk."""
     unscheduled: tuple[RealFault, ...] = ()
+    corrupted_updates: tuple[CorruptedUpdate, ...] = ()
 
     def __bool__(self) -> bool:
-        return bool(self.scheduled or self.applied_ids or self.unscheduled)
+        return bool(
+            self.scheduled or self.applied_ids or self.unscheduled or self.corrupted_updates
+        )
 
 
 class HostInventory(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from orbital_rebalancer.records.facts import (
+    CorruptedUpdate,
     Fact,
     Faults,
     Inventories,
@@ -22,6 +23,7 @@ class FaultSet:
         self.scheduled: dict[str, ScheduledFault] = {}
         self.applied_ids: set[str] = set()
         self.unscheduled: dict[str, RealFault] = {}
+        self.corrupted_updates: set[CorruptedUpdate] = set()
         for fact in facts:
             self.add_fact(fact)
 
@@ -31,6 +33,7 @@ class FaultSet:
             self.scheduled.update((fault.fault_id, fault) for fault in faults.scheduled)
             self.applied_ids.update(faults.applied_ids)
             self.unscheduled.update((fault.fault_id, fault) for fault in faults.unscheduled)
+            self.corrupted_updates.update(faults.corrupted_updates)
 
     def build_record(self, excluded: "FaultSet | None" = None) -> Faults:
         """Return the faults that excluded lacks."""
@@ -41,6 +44,7 @@ class FaultSet:
             scheduled=tuple(map(self.scheduled.__getitem__, sorted(scheduled_ids))),
             applied_ids=tuple(sorted(self.applied_ids - excluded.applied_ids)),
             unscheduled=tuple(map(self.unscheduled.__getitem__, sorted(unscheduled_ids))),
+            corrupted_updates=tuple(sorted(self.corrupted_updates - excluded.corrupted_updates)),
         )
 
     def list_struck_faults(self) -> list[ScheduledFault]:

@@ -287,6 +287,15 @@ class FaultInjected(HistoryEvent, frozen=True):
     includes_coordinator: bool
     time_s: float
     duration_s: float
+    factor: float = 1.0
+
+
+class UpdateCorrupted(HistoryEvent, frozen=True):
+    """A scheduled fault inverted a bit of an update, or the satellite found an outlier in it."""
+
+    satellite: int
+    epoch: int
+    is_repaired: bool
 
 
 class UnscheduledFault(HistoryEvent, frozen=True):
@@ -351,6 +360,7 @@ AnyEvent = (
     | Rewound
     | FaultInjected
     | FaultApplied
+    | UpdateCorrupted
     | UnscheduledFault
     | HostStarted
     | HostZeroSeen

@@ -4,6 +4,7 @@ A satellite is charged each plan, less what the log knows that it did not debit.
 finished, or if its history is lost, the level of a satellite that was silent is a lower bound.
 """
 
+import math
 from dataclasses import fields
 from functools import cached_property
 
@@ -11,13 +12,17 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.true_battery import TrueBattery
+from orbital_rebalancer.constellation.true_rates import TrueRates
 from orbital_rebalancer.records.arrays import LOAD, HopKind
+from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.runs.log_guard import read_stored_payloads
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
+from orbital_rebalancer.scenario.faults import Fault
 
 
 def build_energy_model(world: WorldRecord) -> EnergyModel:
@@ -43,8 +48,22 @@ def _group_loads(energy: EnergyModel, schedule: Schedule) -> list[RecordArray]:
     ]
 
 
+def _list_shortfalls(energy: EnergyModel, logged: list[ScheduledFault]) -> RecordArray:
+    """Return the income that the low_income faults withhold, as LOAD rows."""
+    faults = [
+        Fault(fault.time_s, fault.kind, fault.targets, False, fault.duration_s, (), fault.factor)
+        for fault in logged
+    ]
+    rates, rows = TrueRates(faults, len(energy.idle_w)), []
+    for satellite in sorted({target for fault in faults for target in fault.targets}):
+        battery = energy.select(satellite, rates.get_income(satellite)).battery
+        assert isinstance(battery, TrueBattery)
+        rows += [(satellite, *load) for load in battery.list_true_shortfalls(0.0, math.inf)]
+    return np.array(rows, LOAD)
+
+
 def _read_charged_loads(directory: RunDirectory, energy: EnergyModel) -> RecordArray:
-    """Return the LOAD rows of all plans, bundles and standbys."""
+    """Return the LOAD rows of all plans, bundles and standbys, and of the missing income."""
     facts, groups = LoggedFacts(directory), dict[tuple[int, int], list[RecordArray]]()
     for record in map(decode_log_record, read_stored_payloads(directory)):
         facts.add_record(record)
@@ -56,7 +75,8 @@ def _read_charged_loads(directory: RunDirectory, energy: EnergyModel) -> RecordA
         for index in range(admission):
             group[index] = group[index][group[index]["satellite"] != satellite]
     tables = (loads for group in groups.values() for loads in group)
-    return np.concatenate((facts.list_bundle_loads(), *tables), dtype=LOAD)
+    shortfalls = _list_shortfalls(energy, facts.list_income_faults())
+    return np.concatenate((facts.list_bundle_loads(), shortfalls, *tables), dtype=LOAD)
 
 
 class LevelReplay:

@@ -112,7 +112,7 @@ class LogReader:
         self.last_contact, self.last_hop_end_s = -1, 0.0
         """The highest contact index and the latest end of a planned hop, on any fork."""
         self.has_exact_levels = True
-        """False after a lease, whose levels are estimates, or a commit that prepays later hops."""
+        """False after a lease, a low_income fault, or a commit that prepays later hops."""
 
     def get_leader_name(self, leader: int | None) -> str:
         return "ground" if leader is None else self.genesis.node_names[leader]
@@ -136,6 +136,7 @@ class LogReader:
                 rule.add_commit(plans[0], record, committed)
                 opening_plans[record.epoch] = plans[0]
                 self.has_exact_levels &= not plans[0].schedule.has_prepaid_hops()
+                self.has_exact_levels &= not self.facts.has_low_income
                 deliveries = _list_deliveries(opening_plans, record)
                 yield LoggedEpoch(
                     plans, record, previous, committed, is_in_results, deliveries, time_s, outage_s
@@ -199,3 +200,4 @@ class LogReader:
                         self.has_later_round = True
                     yield record, time_s
         self.facts.add_older_history()
+        self.has_exact_levels &= not self.facts.has_low_income

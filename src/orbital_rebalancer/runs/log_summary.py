@@ -28,7 +28,8 @@ FINAL_NAMES = (
 )  # fmt: skip
 """The keys that only a finished run has values for."""
 _UNSTARTED_ZERO_NAMES = """model_version max_planning_wall_s max_plan_age_s fault_count
-    unscheduled_fault_count term_count recoverable_tile_count unverified_tile_count"""
+    unscheduled_fault_count term_count recoverable_tile_count unverified_tile_count
+    corrupted_update_count repaired_update_count"""
 _UNSTARTED_UNKNOWN_NAMES = """outcome predicted_mission_time_s predicted_interval_s
     ground_training_s prediction_reason validation_accuracy test_accuracy min_class_recall
     test_recalls satellite_count tile_count min_reserve_margin_wh logged_reserve_margin_wh"""
@@ -187,6 +188,8 @@ class LogSummary:
             "max_plan_age_s": self.max_plan_age_s,
             "fault_count": len(reader.facts.faults.list_struck_faults()),
             "unscheduled_fault_count": len(reader.facts.faults.unscheduled),
+            "corrupted_update_count": len(updates := reader.facts.faults.corrupted_updates),
+            "repaired_update_count": sum(is_repaired for *_, is_repaired in updates),
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
             **self._summarize_missing_tiles(missing),

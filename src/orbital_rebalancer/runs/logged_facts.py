@@ -6,7 +6,14 @@ from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.compat.reading.bundle_loads import read_recorded_bundle_loads
 from orbital_rebalancer.records.charges import list_charged_loads
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import Charge, Fact, HostInventory, Inventories, Refusal
+from orbital_rebalancer.records.facts import (
+    Charge,
+    Faults,
+    HostInventory,
+    Inventories,
+    Refusal,
+    ScheduledFault,
+)
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION, FaultSet
 from orbital_rebalancer.records.log import Commit, Genesis, LogRecord, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -26,6 +33,8 @@ class LoggedFacts:
         """Whether host 0 has logged the inventories that it had after the last plan."""
         self.refusals: set[Refusal] = set()
         """Those of the commits, and those that host 0 has found in the history."""
+        self.has_low_income = False
+        """If so, the levels in the later commits are only forecasts."""
         self._node_names: tuple[str, ...] = ()
         self._has_older_genesis = False
         self._last_plan: Plan | None = None
@@ -44,8 +53,8 @@ class LoggedFacts:
             self.has_logged_inventories = True
         elif isinstance(record, Charge):
             self._charges.append(record)
-        elif isinstance(record, Fact):
-            self.faults.add_fact(record)
+        elif isinstance(record, Faults):
+            self._add_faults(record)
         elif isinstance(record, Genesis):
             self._node_names = record.node_names
             self._has_older_genesis = record.format_version < FIRST_FACT_FORMAT_VERSION
@@ -67,10 +76,17 @@ class LoggedFacts:
             if unreported := satellites.difference(np.flatnonzero(commit.reported).tolist()):
                 self._unreported[commit.epoch, 0] = unreported
 
+    def _add_faults(self, faults: Faults) -> None:
+        self.faults.add_fact(faults)
+        self.has_low_income |= any(fault.kind == "low_income" for fault in faults.scheduled)
+
     def _add_inventories(self, inventories: Inventories) -> None:
-        self.faults.add_fact(inventories)
+        self._add_faults(inventories.faults)
         self.inventories |= {host.host_index: host for host in inventories.hosts}
         self.refusals.update(inventories.refusals)
+
+    def list_income_faults(self) -> list[ScheduledFault]:
+        return [fault for fault in self.faults.scheduled.values() if fault.kind == "low_income"]
 
     def list_bundle_loads(self) -> RecordArray:
         """Return the LOAD rows of each parcel's hop and each standby's step."""
@@ -87,7 +103,10 @@ class LoggedFacts:
             if encode(host) != encode(self.inventories.get(host.host_index))
         )
         faults = FaultSet([found]).build_record(self.faults)
-        unreported = {} if self._has_exact_levels else self._unreported
+        has_exact_levels = self._has_exact_levels and all(
+            fault.kind != "low_income" for fault in found.faults.scheduled
+        )
+        unreported = {} if has_exact_levels else self._unreported
         found_refusals = find_unreported_refusals(self._directory, unreported)
         refusals = tuple(refusal for refusal in found_refusals if refusal not in self.refusals)
         if hosts or faults or refusals or not self.has_logged_inventories:

@@ -58,6 +58,7 @@ class _UpdateRequest(msgspec.Struct, tag=True, array_like=True):
     labels: IntArray
     rng_state: str
     client_state: bytes
+    flip_seed: int | None
 
 
 class _PredictionRequest(msgspec.Struct, tag=True, array_like=True):
@@ -74,6 +75,7 @@ class _UpdateReply(msgspec.Struct, array_like=True):
     checksum: int
     client_state: bytes
     errors: Float32Array
+    is_repaired: bool
 
 
 _REQUEST_DECODER = build_decoder(_UpdateRequest | _PredictionRequest)
@@ -143,16 +145,24 @@ class ModelWorkers:
         labels: IntArray,
         rng: np.random.Generator,
         client_state: Tensors,
+        flip_seed: int | None = None,
     ) -> ClientResult:
         """Return the result of client_round.compute_update, which compute_locally wraps."""
         rng_state = json.dumps(rng.bit_generator.state)
-        request = _UpdateRequest(recipe, tiles, labels, rng_state, encode_tensors(client_state))
+        encoded_state = encode_tensors(client_state)
+        request = _UpdateRequest(recipe, tiles, labels, rng_state, encoded_state, flip_seed)
         if (message := self._start_request(request, broadcast.data)()) is None:
-            return compute_locally(model, recipe, broadcast, tiles, labels, rng, client_state)
+            return compute_locally(
+                model, recipe, broadcast, tiles, labels, rng, client_state, flip_seed
+            )
         reply = _REPLY_DECODER.decode(message[0])
         update = msgspec.structs.replace(reply.update, packed=np.frombuffer(message[1], np.uint8))
         return ClientResult(
-            update, reply.checksum, decode_tensors(reply.client_state), reply.errors
+            update,
+            reply.checksum,
+            decode_tensors(reply.client_state),
+            reply.errors,
+            reply.is_repaired,
         )
 
     def evaluate(self, parameters: Float32Array) -> FloatArray:
@@ -229,7 +239,7 @@ class ModelWorkers:
             return
         rng = np.random.default_rng(0)
         rng.bit_generator.state = json.loads(request.rng_state)
-        update, checksum, client_state, errors = self._client.compute_update(
+        update, checksum, client_state, errors, is_repaired = self._client.compute_update(
             self._trainer.model,
             request.recipe,
             np.frombuffer(tensor, np.uint8),
@@ -237,7 +247,8 @@ class ModelWorkers:
             request.labels,
             rng,
             decode_tensors(request.client_state),
+            request.flip_seed,
         )
         unpacked = msgspec.structs.replace(update, packed=update.packed[:0])
-        reply = _UpdateReply(unpacked, checksum, encode_tensors(client_state), errors)
+        reply = _UpdateReply(unpacked, checksum, encode_tensors(client_state), errors, is_repaired)
         _send_message(connection, reply, update.packed.data)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from orbital_rebalancer.execution.bit_flips import FlipSchedule
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
@@ -11,10 +12,10 @@ from orbital_rebalancer.scenario.faults import Fault
 
 
 class PlanFaults:
-    """The random faults, and those that are aimed at a role."""
+    """The random faults, those that are aimed at a role, and the bit flips."""
 
     def __init__(self, job: Job) -> None:
-        self._job = job
+        self._job, self._flips = job, FlipSchedule(job.faults)
         self._faults: dict[str, Fault] = {}
 
     def replay_log(self, payloads: Iterable[bytes]) -> Iterator[bytes]:
@@ -31,4 +32,5 @@ class PlanFaults:
         start_s = effect.interval_s[0]
         earlier = {key: fault for key, fault in self._faults.items() if fault.end_s > start_s}
         self._faults = earlier | list_attempt_faults(self._job, effect)
+        self._faults |= self._flips.list_faults(effect)
         return self._faults

@@ -23,6 +23,8 @@ from orbital_rebalancer.runtime.volatile_file import read_volatile_state
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 
+_OPEN_GATE = FaultGate((), None, 0)
+
 
 class SatelliteNode:
     """The storage of a SatelliteEnvironment. A subclass adds the rest, and calls _start_machine."""
@@ -88,6 +90,9 @@ class SatelliteNode:
                 f"{host.get_endpoint_name(satellite)} had a disk error: {path}: {error.strerror}"
             )
             print(message, file=sys.stderr, flush=True)
+
+    def get_gate(self) -> FaultGate:
+        return self._gate or _OPEN_GATE
 
     def admit_effect(self, effect: Effect) -> bool:
         if self._gate is None:

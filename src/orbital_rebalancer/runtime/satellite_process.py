@@ -63,7 +63,8 @@ class SatelliteProcess(SatelliteNode):
         if self._queue is not None:
             self._queue.remove_entry(satellite)
         contacts = os.open(host.directory.contacts, os.O_RDONLY)
-        self._start_machine(partial(read_contact_row, contacts), is_fresh)
+        self._read_contact = partial(read_contact_row, contacts)
+        self._start_machine(self._read_contact, is_fresh)
         self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
         self._links = OutboundLinks(
             self._poller,
@@ -166,7 +167,7 @@ class SatelliteProcess(SatelliteNode):
         host = self._host
         armed = _FAULT_DECODER.decode(host.armed_faults_path.read_bytes())
         if armed.tag != self._armed_tag:  # A gate remembers the streams that it has cut.
-            self._gate = host.job.build_gate(armed.faults, self._satellite)
+            self._gate = host.job.build_gate(armed.faults, self._satellite, self._read_contact)
             self._armed_tag = armed.tag
 
     def _process_event(self, event: Message | CallMessage | Timeout | Tick) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import FaultKind
@@ -19,7 +20,13 @@ from orbital_rebalancer.scenario.tables import (
 )
 
 FAULT_KINDS: tuple[str, ...] = typing.get_args(FaultKind)
+"""Kinds that can also be random, or aimed at a role."""
+RATE_FAULT_KINDS = ("slow_link", "slow_processor", "low_income")
+"""Kinds that multiply a rate by their factor, for exactly their duration."""
+DEGRADING_FAULT_KINDS = (*RATE_FAULT_KINDS, "bit_flip")
+"""Kinds whose targets keep running. Only a schedule has them, and it names their targets."""
 FAULT_COLUMNS = ("time_s", "kind", "target", "duration_s")
+FACTOR_COLUMN = "factor"
 LIVE_DISK_FAULT_KINDS = ("wipe_live_disk", "stale_live_disk")
 """Kinds that replace the directory of a satellite whose process runs on."""
 DISK_FAULT_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", "full_disk", *LIVE_DISK_FAULT_KINDS)
@@ -27,9 +34,10 @@ DAMAGING_FAULT_KINDS = tuple(kind for kind in DISK_FAULT_KINDS if kind != "full_
 PROCESS_FAULT_KINDS = ("crash", "pause", "wipe_disk", "stale_disk", "corrupt_disk")
 """Kinds that stop their targets."""
 OLD_COPY_FAULT_KINDS = ("stale_disk", "stale_live_disk")
-INSTANT_FAULT_KINDS = ("crash", "wipe_disk", "corrupt_disk", "wipe_live_disk")
+INSTANT_FAULT_KINDS = ("crash", "wipe_disk", "corrupt_disk", "wipe_live_disk", "bit_flip")
 """Kinds for which an empty duration_s means 0."""
-
+_ROW_KINDS = (*FAULT_KINDS, *DEGRADING_FAULT_KINDS)
+_SATELLITE_KINDS = (*DISK_FAULT_KINDS, "slow_processor", "low_income", "bit_flip")
 
 ROLES = ("leader", "standbys")
 
@@ -46,6 +54,8 @@ class Fault(msgspec.Struct, frozen=True):
     """For OLD_COPY_FAULT_KINDS, the age of the restored copy."""
     roles: tuple[str, ...] = ()
     """Further targets from ROLES, which stand for the nodes that have them at time_s."""
+    factor: float = 1.0
+    """For RATE_FAULT_KINDS."""
 
     @property
     def end_s(self) -> float:
@@ -54,16 +64,16 @@ class Fault(msgspec.Struct, frozen=True):
 
 
 def list_unknown_fault_columns(path: Path | str) -> list[str]:
-    return read_table(path, FAULT_COLUMNS).list_unknown_columns()
+    return read_table(path, FAULT_COLUMNS, [FACTOR_COLUMN]).list_unknown_columns()
 
 
 def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: int) -> list[Fault]:
     """Read faults.csv and return its faults in time order."""
-    table = read_table(path, FAULT_COLUMNS)
-    kinds = table.get_indices("kind", FAULT_KINDS, normalize=normalize_name)
+    table = read_table(path, FAULT_COLUMNS, [FACTOR_COLUMN])
+    kinds = table.get_indices("kind", _ROW_KINDS, normalize=normalize_name)
     times_s = table.get_numbers("time_s", minimum=0)
     durations_s = table.get_numbers("duration_s", minimum=0, allow_empty=True)
-    is_instant = np.isin(kinds, [FAULT_KINDS.index(kind) for kind in INSTANT_FAULT_KINDS])
+    is_instant = np.isin(kinds, [_ROW_KINDS.index(kind) for kind in INSTANT_FAULT_KINDS])
     table.require_valid(
         is_instant | ~np.isnan(durations_s), "duration_s", "this kind needs a duration."
     )
@@ -89,7 +99,7 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
         targets = {indices[name] for name in target_names[cell]}
         if all_index in targets:
             targets |= set(range(satellite_count))
-            if kind not in DISK_FAULT_KINDS:
+            if kind not in _SATELLITE_KINDS:
                 targets.add(coordinator_index)
         nodes = tuple(sorted(target for target in targets if target < coordinator_index))
         roles = tuple(names[target] for target in sorted(targets) if target > all_index)
@@ -102,11 +112,31 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
     rows = zip(
         times_s.tolist(), kinds.tolist(), cells, np.nan_to_num(durations_s).tolist(), strict=True
     )
+    factors = _read_factors(table, kinds)
     for row_index, (time_s, kind_index, cell, duration_s) in enumerate(rows):
         if (key := (kind_index, cell)) not in templates:
-            templates[key] = build_template(row_index, FAULT_KINDS[kind_index], cell)
-        faults.append(msgspec.structs.replace(templates[key], time_s=time_s, duration_s=duration_s))
+            templates[key] = build_template(row_index, _ROW_KINDS[kind_index], cell)
+        faults.append(
+            msgspec.structs.replace(
+                templates[key], time_s=time_s, duration_s=duration_s, factor=factors[row_index]
+            )
+        )
     return sorted(faults, key=lambda fault: fault.time_s)
+
+
+def _read_factors(table: CsvTable, kinds: IntArray) -> list[float]:
+    """Return each row's factor. The kinds without one ignore the column."""
+    needs_factor = np.isin(kinds, [_ROW_KINDS.index(kind) for kind in RATE_FAULT_KINDS])
+    if not needs_factor.any():
+        return [1.0] * len(kinds)
+    if not table.has_column(FACTOR_COLUMN):
+        kind = _ROW_KINDS[kinds[row_index := int(needs_factor.argmax())]]
+        table.reject_row(row_index, f"{kind} needs the column {FACTOR_COLUMN!r}, such as 0.5.")
+    values = table.get_numbers(FACTOR_COLUMN, allow_empty=True)
+    is_valid = ~needs_factor | ((values >= 0) & (values <= 1))
+    table.require_valid(is_valid, FACTOR_COLUMN, "this kind needs a factor from 0 to 1.")
+    factors: list[float] = np.where(needs_factor, values, 1.0).tolist()
+    return factors
 
 
 def _validate_targets(table: CsvTable, row_index: int, fault: Fault, satellite_count: int) -> None:
@@ -115,8 +145,12 @@ def _validate_targets(table: CsvTable, row_index: int, fault: Fault, satellite_c
         table.reject_row(row_index, "target is empty.")
     if fault.kind == "link_drop" and (target_count != 2 or fault.roles):
         table.reject_row(row_index, "link_drop needs the two ends of a link, such as sat0;sat1.")
-    if fault.kind in DISK_FAULT_KINDS and fault.includes_coordinator:
+    if fault.kind in DEGRADING_FAULT_KINDS and fault.roles:
+        table.reject_row(
+            row_index, f"{fault.kind} cannot target {fault.roles[0]!r}. Name the nodes, or use all."
+        )
+    if fault.kind in _SATELLITE_KINDS and fault.includes_coordinator:
         table.reject_row(row_index, f"{fault.kind} applies to satellites, not to the coordinator.")
     has_station = any(target >= satellite_count for target in fault.targets)
-    if has_station and fault.kind in DISK_FAULT_KINDS:
+    if has_station and fault.kind in _SATELLITE_KINDS:
         table.reject_row(row_index, f"{fault.kind} does not apply to a ground station.")

@@ -450,10 +450,13 @@ class FaultSettings(Section, frozen=True):
     satellite_outage_share: Annotated[
         float, Meta(ge=0, lt=1), describe_key("Mean share of the satellites that are down.")
     ] = 0.0
+    bit_flip_share: Annotated[
+        Share, describe_key("Mean share of the updates in which one bit is inverted.")
+    ] = 0.0
     burst_s: Annotated[
         float,
         Meta(ge=1, le=1e9),
-        describe_key("Duration of one failure under these three shares. Failures may adjoin."),
+        describe_key("Duration of one failure of a contact or a satellite. Failures may adjoin."),
     ] = 240.0
 
     @property
@@ -469,8 +472,12 @@ class FaultSettings(Section, frozen=True):
         return self.has_link_bursts or self.satellite_outage_share > 0
 
     @property
+    def has_seeded_faults(self) -> bool:
+        return self.has_random_faults or self.has_bursts or self.bit_flip_share > 0
+
+    @property
     def has_faults(self) -> bool:
-        return bool(self.schedule) or self.has_random_faults or self.has_bursts
+        return bool(self.schedule) or self.has_seeded_faults
 
 
 class ClusterSettings(Section, frozen=True):

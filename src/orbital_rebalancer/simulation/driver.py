@@ -10,6 +10,7 @@ from random import Random
 from typing import Any
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
+from orbital_rebalancer.execution.bit_flips import FlipSchedule
 from orbital_rebalancer.execution.fault_collector import FaultCollector
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
@@ -68,6 +69,9 @@ class _Satellite(MemoryGauge):
         )
         self.disk.replace_files({get_segment_name(0): segment})
 
+    def get_gate(self) -> FaultGate:
+        return self.gate
+
     def admit_effect(self, effect: effects.Effect) -> bool:
         self._is_disk_full = self.gate.is_disk_full(effect)
         return self.gate.admit_effect(effect)
@@ -92,6 +96,7 @@ class InProcessCluster(InProcessLoop):
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._collector = FaultCollector(job.world.node_names)
         self._killed: set[int] = set()
+        self._flips = FlipSchedule(job.faults)
         self._volatile_states: dict[int, VolatileState] = {}
         self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
         self.disks = [node.disk for node in self._nodes]
@@ -160,7 +165,7 @@ class InProcessCluster(InProcessLoop):
         self, effect: effects.BeginAttempt | effects.AdvanceClock
     ) -> effects.AttemptConditions:
         (term, epoch, _), count = effect.tag, len(self._nodes)
-        faults = list_attempt_faults(self.job, effect)
+        faults = list_attempt_faults(self.job, effect) | self._flips.list_faults(effect)
         boundary = self._schedule.begin_attempt(
             epoch, *effect.interval_s, faults, effect.is_led_by_ground, effect.charged_until_s
         )

@@ -5,6 +5,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
@@ -128,9 +129,10 @@ class SimulatedSatellite(SimulatedNode):
         self.reach_crash_point()
         if isinstance(effect, effects.ReconcileStore):
             self._audit.add_plan(effect.owned)
-        return self.simulation.build_gate(self._executor.machine.tag, self.endpoint).admit_effect(
-            effect
-        )
+        return self.get_gate().admit_effect(effect)
+
+    def get_gate(self) -> FaultGate:
+        return self.simulation.build_gate(self._executor.machine.tag, self.endpoint)
 
     def send_notification(self, notification: Notification) -> None:
         assert not isinstance(notification, Timeout | Tick)

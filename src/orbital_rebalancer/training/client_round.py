@@ -14,6 +14,7 @@ from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
 from orbital_rebalancer.training.components import decode_broadcast, get_components
+from orbital_rebalancer.training.corruption import flip_bit, remove_outlier
 from orbital_rebalancer.training.global_random import seed_python_and_numpy
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.packing import IntegerUpdate
@@ -39,6 +40,8 @@ class ClientResult(NamedTuple):
     """For this satellite's next compute_update. It need not be durable."""
     errors: Float32Array
     """For each tile, 1 minus the probability that the model gave its label."""
+    is_repaired: bool = False
+    """Whether a corrupted element was removed from the update."""
 
 
 class ClientRound:
@@ -58,9 +61,17 @@ class ClientRound:
         """The logit offsets and the encoded tally, by the bytes of a satellite's class counts."""
 
     def compute_update(
-        self, tiles: ByteArray, labels: IntArray, rng: np.random.Generator, client_state: Tensors
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        rng: np.random.Generator,
+        client_state: Tensors,
+        flip_seed: int | None = None,
     ) -> ClientResult:
-        """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
+        """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery.
+
+        flip_seed injects the fault bit_flip.
+        """
         model, recipe, received = self._model, self._recipe, self._received
         logit_offsets, tally = self._get_balance(labels)
         moments, observe = self._no_moments, None
@@ -84,6 +95,10 @@ class ClientRound:
             observe=observe,
         )
         update = self._train_model(task, rng)
+        if flip_seed is not None:
+            update = update._replace(change=flip_bit(model.layout, update.change, flip_seed))
+        if (repaired := remove_outlier(update.change)) is not None:
+            update = update._replace(change=repaired)
         if failure := self._describe_failure(update):
             if not recipe.has_recovery:
                 raise DivergenceError(
@@ -101,6 +116,7 @@ class ClientRound:
             integers.compute_checksum(),
             add_prefix(task.state, self._state_prefix),
             np.fmin(task.errors, 1),
+            repaired is not None,
         )
 
     def _get_balance(self, labels: IntArray) -> tuple[Float32Array, IntArray]:
@@ -168,10 +184,11 @@ def compute_update(
     labels: IntArray,
     rng: np.random.Generator,
     client_state: Tensors | None = None,
+    flip_seed: int | None = None,
 ) -> ClientResult:
     """Decode broadcast, call ClientRound.compute_update, and free the model's buffers."""
     client_round = ClientRound(model, recipe, broadcast)
-    result = client_round.compute_update(tiles, labels, rng, client_state or {})
+    result = client_round.compute_update(tiles, labels, rng, client_state or {}, flip_seed)
     model.release_buffers()
     return result
 
@@ -206,7 +223,8 @@ class SharedClient:
         labels: IntArray,
         rng: np.random.Generator,
         client_state: Tensors | None = None,
+        flip_seed: int | None = None,
     ) -> ClientResult:
         """Return the result of the function compute_update, and keep the model's buffers."""
         client_round = self.get_round(model, recipe, broadcast)
-        return client_round.compute_update(tiles, labels, rng, client_state or {})
+        return client_round.compute_update(tiles, labels, rng, client_state or {}, flip_seed)

@@ -55,6 +55,8 @@ class LocalStep:
     tile_ids: IntArray
     labels: IntArray
     tiles: ByteArray
+    flip_seed: int | None = None
+    """Set by the harness, to inject the fault bit_flip."""
 
     def __init__(
         self,
@@ -104,9 +106,8 @@ class LocalStep:
         if self._rng is None:
             self.draw_tiles(self._usable)
         rng, self._rng = self._rng, None
-        result = compute_update(
-            self.model, self.recipe, self.broadcast, self.tiles, self.labels, rng, self.client_state
-        )
+        inputs = self.tiles, self.labels, rng, self.client_state, self.flip_seed
+        result = compute_update(self.model, self.recipe, self.broadcast, *inputs)
         if self.recipe.replay_share:
             table = self._table.add_round(self.tile_ids, result.errors)
             result.client_state.update(table.to_state())
