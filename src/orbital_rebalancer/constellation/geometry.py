@@ -37,11 +37,8 @@ def convert_to_days(time: datetime) -> float:
 
 def compute_dot_products(first: FloatArray, second: FloatArray) -> FloatArray:
     """Return dot products over the last axis, without BLAS, whose rounding depends on the CPU."""
-    return (
-        first[..., 0] * second[..., 0]
-        + first[..., 1] * second[..., 1]
-        + first[..., 2] * second[..., 2]
-    )
+    products = first * second
+    return products[..., 0] + products[..., 1] + products[..., 2]
 
 
 def compute_sidereal_angles(days: FloatArray) -> FloatArray:

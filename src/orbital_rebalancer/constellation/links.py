@@ -52,6 +52,7 @@ class OpenLinks:
 
     def __init__(self, rule: LinkRule, max_row_s: float) -> None:
         self._rule, self._max_row_s = rule, max_row_s
+        self._search_radii_km = rule.search_radii_km
         self._firsts: IntArray = np.empty(0, np.int64)
         self._seconds: IntArray = np.empty(0, np.int64)
         self._ranges_km: FloatArray = np.empty(0)
@@ -69,27 +70,41 @@ class OpenLinks:
         is_kept = np.isfinite(next_ranges_km) & (self._expiries_s > time_s)
         rows = self._end_rows(time_s, is_kept)
 
-        kept_firsts, kept_seconds = self._firsts[is_kept], self._seconds[is_kept]
-        self._firsts, self._seconds = self._add_links(kept_firsts, kept_seconds, frame, next_frame)
-        added = self._firsts[len(kept_firsts) :], self._seconds[len(kept_firsts) :]
-        zeros = np.zeros(len(added[0]))
-        lifetimes_s = zeros + rule.max_contact_s
-        if time_s == -WARM_UP_S:  # The first links open together, so their ages are spread evenly.
-            lifetimes_s *= 1 - np.arange(len(zeros)) * _GOLDEN_RATIO % 1
-
-        def extend_column(values: FloatArray, added_values: FloatArray) -> FloatArray:
-            return np.concatenate((values[is_kept], added_values))
-
-        self._is_active = np.append(self._is_active[is_kept], rule.select_active_links(*added))
-        self._expiries_s = extend_column(self._expiries_s, time_s + rule.setup_s + lifetimes_s)
-        self.row_starts_s = extend_column(self.row_starts_s, zeros + max(time_s + rule.setup_s, 0))
-        self._integrals_km_s = extend_column(self._integrals_km_s, zeros)
-        self._max_ranges_km = extend_column(self._max_ranges_km, zeros)
-        ranges_km = extend_column(self._ranges_km, rule.measure_ranges(frame, *added))
-        self._ranges_km = extend_column(next_ranges_km, rule.measure_ranges(next_frame, *added))
+        ranges_km, self._ranges_km = self._ranges_km, next_ranges_km
+        if not is_kept.all():
+            ranges_km = ranges_km[is_kept]
+            self._keep_links(is_kept)
+        if len(new_ranges_km := self._open_links(time_s, frame, next_frame)):
+            ranges_km = np.concatenate((ranges_km, new_ranges_km))
         self._accumulate_ranges(time_s + STEP_S, ranges_km)
         self._accumulate_max_ranges(time_s, ranges_km, (frame, next_frame))
         return rows
+
+    def _keep_links(self, is_kept: BoolArray) -> None:
+        self._firsts, self._seconds = self._firsts[is_kept], self._seconds[is_kept]
+        self._is_active, self._expiries_s = self._is_active[is_kept], self._expiries_s[is_kept]
+        self.row_starts_s, self._ranges_km = self.row_starts_s[is_kept], self._ranges_km[is_kept]
+        self._integrals_km_s = self._integrals_km_s[is_kept]
+        self._max_ranges_km = self._max_ranges_km[is_kept]
+
+    def _open_links(self, time_s: float, frame: Frame, next_frame: Frame) -> FloatArray:
+        """Give the free terminals links, and return the ranges of those in frame."""
+        rule, kept_count = self._rule, len(self._firsts)
+        ranges_km = self._add_links(frame, next_frame)
+        if not len(ranges_km):
+            return ranges_km
+        zeros = np.zeros(len(ranges_km))
+        lifetimes_s = zeros + rule.max_contact_s
+        if time_s == -WARM_UP_S:  # The first links open together, so their ages are spread evenly.
+            lifetimes_s *= 1 - np.arange(len(zeros)) * _GOLDEN_RATIO % 1
+        is_active = rule.select_active_links(self._firsts[kept_count:], self._seconds[kept_count:])
+        self._is_active = np.concatenate((self._is_active, is_active))
+        self._expiries_s = np.concatenate((self._expiries_s, time_s + rule.setup_s + lifetimes_s))
+        starts_s = zeros + max(time_s + rule.setup_s, 0)
+        self.row_starts_s = np.concatenate((self.row_starts_s, starts_s))
+        self._integrals_km_s = np.concatenate((self._integrals_km_s, zeros))
+        self._max_ranges_km = np.concatenate((self._max_ranges_km, zeros))
+        return ranges_km
 
     def _end_rows(self, time_s: float, is_kept: BoolArray) -> RecordArray:
         """Return the rows of the active links that close or reach their row's age limit."""
@@ -97,26 +112,29 @@ class OpenLinks:
         ages_s = ends_s - self.row_starts_s
         stagger = (self._firsts * 7 + self._seconds * 11) % 31 / 30
         age_limits_s = self._max_row_s / 2 + stagger * (self._max_row_s / 2 - STEP_S)
-        ended = np.flatnonzero((ages_s >= age_limits_s) | (~is_kept & (ages_s > 0)))
+        (ended,) = ((ages_s >= age_limits_s) | (~is_kept & (ages_s > 0))).nonzero()
         rows = np.empty(len(ended), CONTACT)
+        if not len(ended):
+            return rows
         rows["source"], rows["target"] = self._firsts[ended], self._seconds[ended]
         rows["start_s"], rows["end_s"] = self.row_starts_s[ended], ends_s[ended]
         rows["rate_bps"] = self._rule.compute_rates(self._integrals_km_s[ended] / ages_s[ended])
         rows["light_s"] = (self._max_ranges_km[ended] + RANGE_MARGIN_KM) / LIGHT_SPEED_KM_S
         self.row_starts_s[ended] = time_s
         self._integrals_km_s[ended] = self._max_ranges_km[ended] = 0
-        return rows[self._is_active[ended]]
+        return rows if (is_active := self._is_active[ended]).all() else rows[is_active]
 
     def _accumulate_ranges(self, end_s: float, start_ranges_km: FloatArray) -> None:
         """Add the part of the step up to end_s that is inside each row to the row's statistics."""
 
         def integrate_range(starts_s: FloatArray) -> FloatArray:
-            durations_s: FloatArray = (end_s - starts_s).clip(0, STEP_S)
+            durations_s: FloatArray = np.minimum(np.maximum(end_s - starts_s, 0), STEP_S)
             weights = durations_s / (2 * STEP_S)
             return durations_s * (self._ranges_km + (start_ranges_km - self._ranges_km) * weights)
 
         self._integrals_km_s += integrate_range(self.row_starts_s)
-        self._integrals_km_s -= integrate_range(self._expiries_s)
+        if (self._expiries_s < end_s).any():
+            self._integrals_km_s -= integrate_range(self._expiries_s)
 
     def _accumulate_max_ranges(
         self, time_s: float, start_ranges_km: FloatArray, frames: tuple[Frame, Frame]
@@ -136,44 +154,53 @@ class OpenLinks:
             peaks_km[links] = np.linalg.norm(offsets_km, axis=2).max(axis=0)
         self._max_ranges_km = np.maximum(self._max_ranges_km, peaks_km)
 
-    def _add_links(
-        self, firsts: IntArray, seconds: IntArray, frame: Frame, next_frame: Frame
-    ) -> tuple[IntArray, IntArray]:
-        """Append links between free terminals, nearest first, that last through this step."""
-        rule = self._rule
+    def _add_links(self, frame: Frame, next_frame: Frame) -> FloatArray:
+        """Append links between free terminals, nearest first, that last through this step.
+
+        Extend the node columns and _ranges_km, and return the new links' ranges in frame.
+        """
+        rule, added_ranges_km = self._rule, np.empty(0)
         node_count = len(rule.terminal_counts)
-        for radius_km in rule.search_radii_km:
+        for radius_km in self._search_radii_km:
+            firsts, seconds = self._firsts, self._seconds
             used_counts = np.bincount(np.concatenate((firsts, seconds)), minlength=node_count)
             free_counts = rule.terminal_counts - used_counts
             is_free = free_counts > 0
             pairs = rule.find_pairs(frame, is_free, radius_km)
+            if not len(pairs[0]):
+                continue
+            ranges_km = rule.measure_ranges(frame, *pairs)
+            next_ranges_km = rule.measure_ranges(next_frame, *pairs)
+            (usable,) = np.isfinite(ranges_km + next_ranges_km).nonzero()
+            if not len(usable):
+                continue
             is_duplicable = is_free[firsts] & is_free[seconds]
             open_keys = firsts[is_duplicable] * node_count + seconds[is_duplicable]
-            keys = pairs[0] * node_count + pairs[1]
-            ranges_km = rule.measure_ranges(frame, *pairs)
-            is_usable = np.isfinite(ranges_km + rule.measure_ranges(next_frame, *pairs))
+            keys = pairs[0][usable] * node_count + pairs[1][usable]
             # Symmetric patterns have many equal ranges. Rounding to metres lets the node indices
             # break those ties, instead of rounding errors that differ between CPUs.
-            ranges_m = np.rint(ranges_km[is_usable] * 1000)
-            keys = keys[is_usable]
-            chosen = _match_greedily(
-                keys[np.lexsort((keys, ranges_m))], set(open_keys.tolist()), free_counts
-            )
-            firsts = np.concatenate((firsts, chosen // node_count))
-            seconds = np.concatenate((seconds, chosen % node_count))
-        return firsts, seconds
+            order = np.lexsort((keys, np.rint(ranges_km[usable] * 1000)))
+            chosen = usable[
+                order[_match_greedily(keys[order], set(open_keys.tolist()), free_counts)]
+            ]
+            self._firsts = np.concatenate((firsts, pairs[0][chosen]))
+            self._seconds = np.concatenate((seconds, pairs[1][chosen]))
+            self._ranges_km = np.concatenate((self._ranges_km, next_ranges_km[chosen]))
+            added_ranges_km = np.concatenate((added_ranges_km, ranges_km[chosen]))
+        return added_ranges_km
 
 
 def _match_greedily(keys: IntArray, open_keys: set[int], free_counts: IntArray) -> IntArray:
-    """Return the pairs, encoded as first * node_count + second, that get terminals in order."""
+    """Return the indices of the keys (first * node_count + second) that get terminals in order."""
     remaining = free_counts.tolist()
     firsts, seconds = np.divmod(keys, len(free_counts))
     chosen = []
-    for first, second, key in zip(firsts.tolist(), seconds.tolist(), keys.tolist(), strict=True):
+    pairs = zip(firsts.tolist(), seconds.tolist(), keys.tolist(), strict=True)
+    for index, (first, second, key) in enumerate(pairs):
         if remaining[first] and remaining[second] and key not in open_keys:
             remaining[first] -= 1
             remaining[second] -= 1
-            chosen.append(key)
+            chosen.append(index)
     return np.array(chosen, np.int64)
 
 

@@ -94,7 +94,7 @@ class InterSatelliteRule:
         squared_ranges = compute_dot_products(offsets_km, offsets_km)
         # The point of the segment that is nearest to the Earth's center.
         fractions = -compute_dot_products(origins_km, offsets_km) / np.maximum(squared_ranges, 1e-9)
-        nearest_km = origins_km + fractions.clip(0, 1)[:, None] * offsets_km
+        nearest_km = origins_km + np.minimum(np.maximum(fractions, 0), 1)[:, None] * offsets_km
         is_usable = (squared_ranges <= self.max_range_km**2) & (
             compute_dot_products(nearest_km, nearest_km)
             >= (MEAN_RADIUS_KM + GRAZING_ALTITUDE_KM) ** 2
@@ -126,10 +126,11 @@ class GroundRule:
     ) -> tuple[IntArray, IntArray]:
         satellite_count = len(is_free) - len(frame.zeniths)
         stations = np.flatnonzero(is_free[satellite_count:])
-        heights_km = compute_dot_products(frame.positions_km, frame.zeniths[stations, None])
+        (x, y, z), zeniths = frame.positions_km[:satellite_count].T, frame.zeniths[stations]
+        heights_km = x * zeniths[:, :1] + y * zeniths[:, 1:2] + z * zeniths[:, 2:]
         # No station is nearer to the Earth's center than the polar radius, 6,357 km.
         min_height_km = 6350.0 if self.min_elevation_deg >= 0 else -np.inf
-        rows, satellites = np.nonzero(heights_km[:, :satellite_count] > min_height_km)
+        rows, satellites = (heights_km > min_height_km).nonzero()
         return satellites, stations[rows] + satellite_count
 
     def measure_ranges(self, frame: Frame, firsts: IntArray, seconds: IntArray) -> FloatArray:
