@@ -12,8 +12,8 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, find_frames
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
 
-JOURNAL_TAIL_BYTES = 2**16
-"""A satellite appends an Account for each plan, so the newest one is near the end."""
+JOURNAL_TAIL_BYTES = (2**11, 2**16)
+"""A satellite appends an Account for each plan, so the newest one is usually in the first tail."""
 
 
 class LogPosition(NamedTuple):
@@ -33,17 +33,20 @@ class _RecordEpoch(msgspec.Struct):
     epoch: int = 0
 
 
+_EPOCH_DECODER = msgspec.msgpack.Decoder(_RecordEpoch)
+
+
 def _read_account_epoch(journal_path: Path) -> int:
     """Return the epoch of the journal's last debit, or 0 if none is readable."""
-    epoch = 0
-    with contextlib.suppress(OSError, msgspec.DecodeError), journal_path.open("rb") as file:
-        file.seek(max(os.fstat(file.fileno()).st_size - JOURNAL_TAIL_BYTES, 0))
-        tail = file.read()
-        for first, stop in find_frames(tail):
-            payload = tail[first + FRAME_HEADER.size : stop]
-            if (record := msgspec.msgpack.decode(payload, type=_RecordEpoch)).type == "account":
-                epoch = record.epoch
-    return epoch
+    with contextlib.suppress(OSError, msgspec.DecodeError), journal_path.open("rb", 0) as file:
+        size = os.fstat(file.fileno()).st_size
+        for byte_count in JOURNAL_TAIL_BYTES:
+            tail = os.pread(file.fileno(), byte_count, max(size - byte_count, 0))
+            for first, stop in reversed(list(find_frames(tail))):
+                payload = tail[first + FRAME_HEADER.size : stop]
+                if (record := _EPOCH_DECODER.decode(payload)).type == "account":
+                    return record.epoch
+    return 0
 
 
 def collect_file_evidence(directory: RunDirectory) -> Evidence:

@@ -26,9 +26,8 @@ _ACQUISITION_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){0,2}|(scene|tile|patch)[
 _TIMESTAMP_NAME = re.compile(
     r"(19|20)\d\d([-_]?\d\d){2}[t _-]\d\d([-_:]?\d\d){0,2}([.,]\d+)?(z|[+-]\d\d([-_:]?\d\d)?)?"
 )
-_LAYER_NAME = re.compile(
-    r"(.*?)(?:(?:^|[/_.-])(?:B\d[\dA]?|VV|VH|HH|HV|mask|label|gt))?\.\w+", re.I | re.S
-)
+_LAYER_SUFFIX = re.compile(r"(?:B\d[\dA]?|VV|VH|HH|HV|mask|label|gt)(?=\.)", re.I)
+_LAYER_NAME = re.compile(rf"(.*?)(?:(?:^|[/_.-]){_LAYER_SUFFIX.pattern})?\.\w+", re.I | re.S)
 """The group is a file's name without the suffix that marks one band or the mask of an image."""
 _DEPTH_ADVICE = "set data.class_depth to the level of the class directories, counted from 1"
 
@@ -40,11 +39,17 @@ def summarize_names(names: Sequence[str]) -> str:
     return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
 
 
+def split_path(name: str) -> tuple[str, ...]:
+    """Return PurePosixPath(name).parts, which takes ten times as long for a usual name."""
+    parts = tuple(name.split("/"))
+    return PurePosixPath(name).parts if "" in parts or "." in parts else parts
+
+
 def find_classes(
     source: Path, image_names: Iterable[str], notices: list[str], class_depth: int | None = None
 ) -> dict[str, str]:
     """Return the class of each image in a class directory. class_depth sets their level."""
-    tree = {name: PurePosixPath(name).parts[:-1] for name in image_names}
+    tree = {name: split_path(name)[:-1] for name in image_names}
     remarks: list[str] = []
     try:
         if class_depth is None:
@@ -77,6 +82,8 @@ def find_classes(
 
 def _require_one_file_per_image(names: Sequence[str]) -> None:
     """Raise ValueError if most files are the bands or masks of common images."""
+    if not _LAYER_SUFFIX.search("\0".join(names)):
+        return
     stems_by_image: dict[str, set[str]] = defaultdict(set)
     for name in names:
         if match := _LAYER_NAME.fullmatch(name):

@@ -17,7 +17,7 @@ from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
 from orbital_rebalancer.datasets.image_manifest import ImageManifest
 from orbital_rebalancer.datasets.images import ImageReader
-from orbital_rebalancer.datasets.layout import find_classes, summarize_names
+from orbital_rebalancer.datasets.layout import find_classes, split_path, summarize_names
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
     SourceImage,
@@ -128,9 +128,7 @@ def _open_entries(source: Path) -> Iterator[tuple[list[str], Callable[[str], Sou
     else:
         with _open_zip(source, MAX_UNPACKED_ZIP_BYTES) as archive:
             members = {_get_member_name(info): info for info in archive.infolist()}
-            names = [
-                name for name in members if not any(map(_is_hidden, PurePosixPath(name).parts))
-            ]
+            names = [name for name in members if not any(map(_is_hidden, split_path(name)))]
             require_readable_members(source, map(members.__getitem__, _select_images(names)))
 
             def read_member(name: str, suffix: str) -> bytes | None:

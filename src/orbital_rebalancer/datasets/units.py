@@ -78,6 +78,8 @@ def describe_class_units(images: Sequence[ImageValues]) -> str:
     Bands may differ in unit, so steps are compared only within a band.
     """
     classes: dict[str, list[ImageValues]] = defaultdict(list)
+    if not any(any(image.quantization_steps) for image in images):  # as with all 8-bit images
+        return ""
     for image in images:
         classes[image.label].append(image)
     grids_by_band: dict[int, list[tuple[float, float, str]]] = defaultdict(list)
