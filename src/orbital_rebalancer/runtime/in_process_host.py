@@ -2,9 +2,11 @@
 
 from collections.abc import Callable, Iterable
 
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.execution.in_process_loop import InProcessLoop, SatelliteEvent
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import EpochStarted, HistoryEvent
@@ -15,6 +17,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_i
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import StoreInjector
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
+from orbital_rebalancer.runtime.process_limits import count_open_files
 from orbital_rebalancer.runtime.progress import build_progress
 from orbital_rebalancer.runtime.satellite_node import SatelliteNode
 from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile, name_start_cause
@@ -22,6 +25,15 @@ from orbital_rebalancer.runtime.tensor_replication import verify_log_version, wr
 from orbital_rebalancer.runtime.unsynced_files import UnsyncedDisk
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
 from orbital_rebalancer.storage.tensor_store import TensorStore
+from orbital_rebalancer.training.client_round import ClientResult, SharedClient
+from orbital_rebalancer.training.step_batch import StepBatch
+
+
+def _catch_divergence(compute_result: Callable[[], ClientResult]) -> ClientResult | None:
+    try:
+        return compute_result()
+    except DivergenceError:
+        return None
 
 
 class _Satellite(SatelliteNode):
@@ -35,14 +47,14 @@ class _Satellite(SatelliteNode):
         self.build_leader_config = lambda: loop.leader_config
         super().__init__(loop.host, satellite, loop.history)
         self._start_machine(loop.contacts.read_row, is_fresh)
+        self._disk.MAX_OPEN_FILE_COUNT = count_open_files(loop.job.world.satellite_count)
 
     def arm_faults(self, gate: FaultGate) -> None:
         self._gate = gate
 
-    def handle_event(self, event: SatelliteEvent) -> None:
-        self._executor.handle_event(event)
-        if self._executor.machine.needs_training:
-            self._executor.train()
+    @property
+    def executor(self) -> SatelliteExecutor:
+        return self._executor
 
     def close(self) -> None:
         self._disk.close()
@@ -63,6 +75,9 @@ class InProcessHost(InProcessLoop):
         self._scanner = HistoryScanner(host.history_path, 0, job.world.node_names)
         self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._injector = StoreInjector(host, self, self.history) if job.has_faults else None
+        self._client, self._is_training = SharedClient(), False
+        self._untrained: dict[int, SatelliteExecutor] = {}
+        """The satellites that have received a broadcast, in that order."""
         self.children: dict[int, _Satellite] = {}
         """The satellites that are running or paused."""
         for satellite in host.satellites:
@@ -75,6 +90,7 @@ class InProcessHost(InProcessLoop):
 
     def finish(self) -> None:
         """Have each running satellite record whether its directory changed since its last plan."""
+        self._train_pending()
         for satellite in sorted(self.children.keys() - self._executor.down_satellites):
             self.children[satellite].verify_store()
         self.history.flush()
@@ -101,11 +117,38 @@ class InProcessHost(InProcessLoop):
         return self._tensors.read_file(name)
 
     def _deliver_event(self, satellite: int, event: SatelliteEvent) -> None:
-        self.children[satellite].handle_event(event)
+        executor = self.children[satellite].executor
+        executor.handle_event(event)
+        if executor.machine.needs_training:
+            self._untrained[satellite] = executor
+
+    def _deliver_next(self) -> None:
+        """Satellites train once no message is pending, so that their steps form batches."""
+        if self._untrained and (self._is_training or not self._deliveries):
+            self._train_batch()
+        else:
+            super()._deliver_next()
+
+    def _train_batch(self) -> None:
+        batch, executors = StepBatch(self._client), []
+        while self._untrained and not batch.is_full:
+            executor = self._untrained.pop(next(iter(self._untrained)))
+            if effect := executor.start_training():
+                batch.add_step(effect.step)
+                executors.append(executor)
+        results = list(map(_catch_divergence, batch.start_steps()))
+        for executor, result in zip(executors, results, strict=True):
+            executor.finish_training(result)
+        self._is_training = bool(self._untrained)
+
+    def _train_pending(self) -> None:
+        while self._untrained:
+            self._train_batch()
 
     def _begin_attempt(
         self, effect: effects.BeginAttempt | effects.AdvanceClock
     ) -> effects.AttemptConditions:
+        self._train_pending()
         job, tag, contacts = self.job, effect.tag, self.job.world.contacts
         contacts.get_overlapping(*effect.interval_s)
         first_contact = self.contacts.row_count

@@ -2,24 +2,32 @@
 
 import resource
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.system_limits import list_process_limits
 
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
-IN_PROCESS_DESCRIPTORS_PER_SATELLITE = 4
-"""Its directory, its gauge, and the open files of an UnsyncedDisk."""
+IN_PROCESS_DESCRIPTORS_PER_SATELLITE = 2
+"""Its directory and its gauge. The open files of its UnsyncedDisk come on top."""
+MIN_OPEN_FILE_COUNT, MAX_OPEN_FILE_COUNT = 2, 8
+"""Of an UnsyncedDisk. With fewer than about five, a satellite reopens files in every round."""
 DESCRIPTOR_RESERVE = 512
 PROCESS_RESERVE = 16
 """The coordinator, its planner, the launcher's tasks, and the threads of these."""
+IN_PROCESS_PROCESS_COUNT = 4
+"""The command, the engine, the forecast and a thread."""
 
 
-def count_processes(satellite_count: int) -> int:
+def count_processes(satellite_count: int, engine: Engine = "processes") -> int:
     """Return about how many processes and threads a host with satellite_count satellites starts."""
-    return satellite_count + PROCESS_RESERVE
+    return satellite_count + PROCESS_RESERVE if engine == "processes" else IN_PROCESS_PROCESS_COUNT
 
 
-def _count_descriptors(satellite_count: int, host_count: int) -> int:
+def _count_descriptors(satellite_count: int, host_count: int, engine: Engine = "processes") -> int:
+    if engine == "in-process":
+        descriptor_count = IN_PROCESS_DESCRIPTORS_PER_SATELLITE + MIN_OPEN_FILE_COUNT
+        return descriptor_count * satellite_count + DESCRIPTOR_RESERVE
     descriptor_count = DESCRIPTORS_PER_SATELLITE + (host_count > 1)
     return descriptor_count * (satellite_count // host_count + 1) + DESCRIPTOR_RESERVE
 
@@ -39,16 +47,19 @@ def _raise_descriptor_limit(descriptor_count: int) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, descriptor_count), hard_limit))
 
 
-def describe_limit_shortfall(satellite_count: int, host_count: int) -> str | None:
+def describe_limit_shortfall(
+    satellite_count: int, host_count: int, engine: Engine = "processes"
+) -> str | None:
     """Return None if the hard limits suffice for one host's share of the satellites."""
     share_count = -(-satellite_count // host_count)
-    descriptor_count = _count_descriptors(satellite_count, host_count)
+    descriptor_count = _count_descriptors(satellite_count, host_count, engine)
     if shortfall := _describe_descriptor_shortfall(share_count, descriptor_count):
         return shortfall
     limit = min(list_process_limits(), default=None)
-    if limit is not None and limit.available_count < count_processes(share_count):
+    process_count = count_processes(share_count, engine)
+    if limit is not None and limit.available_count < process_count:
         return (
-            f"{share_count} satellites need {count_processes(share_count)} processes, but "
+            f"{share_count} satellites need {process_count} processes, but "
             f"{limit.source} is {limit.total_count}, of which {limit.available_count} are unused"
         )
     return None
@@ -65,7 +76,15 @@ def raise_soft_limits(satellite_count: int, host_count: int) -> None:
 
 def raise_in_process_limit(satellite_count: int) -> None:
     """Raise the limit of open files for the in-process engine, or else InputError."""
-    descriptor_count = IN_PROCESS_DESCRIPTORS_PER_SATELLITE * satellite_count + DESCRIPTOR_RESERVE
+    descriptor_count = _count_descriptors(satellite_count, 1, "in-process")
     if shortfall := _describe_descriptor_shortfall(satellite_count, descriptor_count):
         raise InputError(shortfall)
-    _raise_descriptor_limit(descriptor_count)
+    descriptor_count += (MAX_OPEN_FILE_COUNT - MIN_OPEN_FILE_COUNT) * satellite_count
+    _raise_descriptor_limit(min(descriptor_count, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+
+
+def count_open_files(satellite_count: int) -> int:
+    """Return how many files each satellite may keep open after raise_in_process_limit."""
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    spare_count = soft_limit - _count_descriptors(satellite_count, 1, "in-process")
+    return min(MIN_OPEN_FILE_COUNT + spare_count // satellite_count, MAX_OPEN_FILE_COUNT)

@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME
+from orbital_rebalancer.runtime.process_limits import MIN_OPEN_FILE_COUNT
 from orbital_rebalancer.storage.disk import DirectoryDisk
 
 MARKER_NAME = "unsynced"
@@ -18,7 +19,7 @@ BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class UnsyncedDisk(DirectoryDisk):
-    MAX_OPEN_FILE_COUNT = 2
+    MAX_OPEN_FILE_COUNT = MIN_OPEN_FILE_COUNT
     """All satellites share one process's limit."""
 
     def sync_file(self, name: str) -> None:

@@ -1,6 +1,8 @@
 """A satellite's side of a round: from the broadcast and its tiles to its encoded update."""
 
 import math
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -9,6 +11,7 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
@@ -17,6 +20,7 @@ from orbital_rebalancer.training.components import decode_broadcast, get_compone
 from orbital_rebalancer.training.corruption import flip_bit, remove_outlier
 from orbital_rebalancer.training.global_random import seed_python_and_numpy
 from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import IntegerUpdate
 from orbital_rebalancer.training.server_state import add_prefix, select_prefix
 from orbital_rebalancer.training.server_step import BUFFER_UNIT
@@ -44,6 +48,26 @@ class ClientResult(NamedTuple):
     """Whether a corrupted element was removed from the update."""
 
 
+class ClientInput(NamedTuple):
+    tiles: ByteArray
+    labels: IntArray
+    rng: np.random.Generator
+    client_state: Tensors
+    flip_seed: int | None = None
+    """Injects the fault bit_flip."""
+
+
+class _Sample(NamedTuple):
+    """A ClientInput after its random augmentation."""
+
+    tiles: ByteArray
+    labels: IntArray
+    rng: np.random.Generator
+    flip_seed: int | None
+    logit_offsets: Float32Array
+    tally: IntArray
+
+
 class ClientRound:
     """A decoded broadcast, and all that follows from it alike on every satellite."""
 
@@ -57,46 +81,88 @@ class ClientRound:
         self._class_weights = compute_class_weights(recipe, self._class_mix)
         self._is_built_in = recipe.algorithm in ALGORITHMS
         self._no_moments = np.zeros(count_moment_values(self._model.layout, recipe), np.int64)
+        self._measures_moments = self._received.needs_moments and len(self._no_moments) > 0
         self._balances: dict[bytes, tuple[Float32Array, IntArray]] = {}
         """The logit offsets and the encoded tally, by the bytes of a satellite's class counts."""
 
-    def compute_update(
-        self,
-        tiles: ByteArray,
-        labels: IntArray,
-        rng: np.random.Generator,
-        client_state: Tensors,
-        flip_seed: int | None = None,
-    ) -> ClientResult:
-        """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery.
+    def count_members(self, sample_count: int) -> int:
+        """Return how many satellites with sample_count tiles start_updates takes, possibly 0."""
+        client = self._components.client
+        if type(client) is not OneGradient or self._measures_moments:
+            return 0
+        batch_size = client.get_batch_size(sample_count)
+        if not isinstance(self._model, Network) or batch_size < sample_count:
+            return 0
+        return self._model.count_members(batch_size)
 
-        flip_seed injects the fault bit_flip.
-        """
-        model, recipe, received = self._model, self._recipe, self._received
-        logit_offsets, tally = self._get_balance(labels)
+    def compute_update(self, inputs: ClientInput) -> ClientResult:
+        """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
+        if self.count_members(len(inputs.labels)):
+            return self.start_updates([inputs])[0]()
+        recipe, received, sample = self._recipe, self._received, self._augment_tiles(inputs)
         moments, observe = self._no_moments, None
-        if received.needs_moments and len(moments):
-            estimator = MomentEstimator(model.layout, recipe, rng)
+        if self._measures_moments:
+            estimator = MomentEstimator(self._model.layout, recipe, sample.rng)
             moments, observe = estimator.moments, estimator.observe
-        if recipe.shifts:
-            tiles = shift_randomly(model.spec, tiles, rng)
-        state = select_prefix(client_state, self._state_prefix)
+        state = select_prefix(inputs.client_state, self._state_prefix)
         task = LocalTask(
-            model=model,
+            model=self._model,
             start_parameters=received.parameters,
             server_vectors=received.server_vectors,
             state={name: value.copy() for name, value in state.items()},
             learning_rate=recipe.learning_rate * received.rate_factor,
-            tiles=orient_randomly(model.spec, tiles, rng) if recipe.augments else tiles,
-            labels=labels,
-            order=rng.permutation(len(labels)) if len(labels) > 1 else np.zeros(1, np.int64),
-            logit_offsets=logit_offsets,
+            tiles=sample.tiles,
+            labels=sample.labels,
+            order=sample.rng.permutation(len(sample.labels)),
+            logit_offsets=sample.logit_offsets,
             class_weights=self._class_weights,
             observe=observe,
         )
-        update = self._train_model(task, rng)
-        if flip_seed is not None:
-            update = update._replace(change=flip_bit(model.layout, update.change, flip_seed))
+        update = self._train_model(task, sample.rng)
+        return self._encode_update(sample, update, task.errors, moments, task.state)
+
+    def start_updates(self, members: Sequence[ClientInput]) -> list[Callable[[], ClientResult]]:
+        """Compute the members' gradients in one pass, and return the rest of each compute_update.
+
+        The members have equally many tiles, and there are at most count_members of them.
+        """
+        samples = [self._augment_tiles(inputs) for inputs in members]
+        with np.errstate(all="ignore"):
+            gradients, losses, errors = cast(Network, self._model).compute_member_gradients(
+                self._received.parameters,
+                self._components.client.get_batch_size(len(samples[0].labels)),
+                np.array([sample.tiles for sample in samples]),
+                np.array([sample.labels for sample in samples]),
+                np.array([sample.logit_offsets for sample in samples]),
+                self._class_weights,
+            )
+        changes, encode = -gradients, self._encode_update
+        updates = [Update(changes[index], {}, loss) for index, loss in enumerate(losses)]
+        return [
+            partial(encode, sample, updates[index], errors[index], self._no_moments, {})
+            for index, sample in enumerate(samples)
+        ]
+
+    def _augment_tiles(self, inputs: ClientInput) -> _Sample:
+        tiles, labels, rng, _, flip_seed = inputs
+        if self._recipe.shifts:
+            tiles = shift_randomly(self._model.spec, tiles, rng)
+        if self._recipe.augments:
+            tiles = orient_randomly(self._model.spec, tiles, rng)
+        return _Sample(tiles, labels, rng, flip_seed, *self._get_balance(labels))
+
+    def _encode_update(
+        self,
+        sample: _Sample,
+        update: Update,
+        errors: Float32Array,
+        moments: IntArray,
+        state: Tensors,
+    ) -> ClientResult:
+        recipe, codec = self._recipe, self._components.update_codec
+        if sample.flip_seed is not None:
+            change = flip_bit(self._model.layout, update.change, sample.flip_seed)
+            update = update._replace(change=change)
         if (repaired := remove_outlier(update.change)) is not None:
             update = update._replace(change=repaired)
         if failure := self._describe_failure(update):
@@ -106,16 +172,16 @@ class ClientRound:
                     "training.gradient_clip"
                 )
             statistics = {name: np.zeros_like(value) for name, value in update.statistics.items()}
-            update, task.state = Update(np.zeros_like(update.change), statistics, MAX_MAGNITUDE), {}
-        integers = self._components.update_codec.encode(update, len(labels), received.grid, rng)
+            update, state = Update(np.zeros_like(update.change), statistics, MAX_MAGNITUDE), {}
+        integers = codec.encode(update, len(sample.labels), self._received.grid, sample.rng)
         if recipe.has_tally:
-            exact = np.concatenate([integers.exact, moments, tally])
+            exact = np.concatenate([integers.exact, moments, sample.tally])
             integers = IntegerUpdate(exact, integers.values, integers.value_bits)
         return ClientResult(
             integers.pack_values(),
             integers.compute_checksum(),
-            add_prefix(task.state, self._state_prefix),
-            np.fmin(task.errors, 1),
+            add_prefix(state, self._state_prefix) if state else {},
+            np.fmin(errors, 1),
             repaired is not None,
         )
 
@@ -188,7 +254,9 @@ def compute_update(
 ) -> ClientResult:
     """Decode broadcast, call ClientRound.compute_update, and free the model's buffers."""
     client_round = ClientRound(model, recipe, broadcast)
-    result = client_round.compute_update(tiles, labels, rng, client_state or {}, flip_seed)
+    result = client_round.compute_update(
+        ClientInput(tiles, labels, rng, client_state or {}, flip_seed)
+    )
     model.release_buffers()
     return result
 
@@ -227,4 +295,6 @@ class SharedClient:
     ) -> ClientResult:
         """Return the result of the function compute_update, and keep the model's buffers."""
         client_round = self.get_round(model, recipe, broadcast)
-        return client_round.compute_update(tiles, labels, rng, client_state or {}, flip_seed)
+        return client_round.compute_update(
+            ClientInput(tiles, labels, rng, client_state or {}, flip_seed)
+        )

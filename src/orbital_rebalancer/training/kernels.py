@@ -31,11 +31,16 @@ def allocate_aligned(*shape: int) -> Float32Array:
     return memory[offset : offset + byte_count].view(np.float32).reshape(shape)
 
 
+def multiply_matrices(left: Float32Array, right: Float32Array, out: Float32Array) -> None:
+    """numpy.matmul, which has only a scalar loop for an outer product."""
+    (np.multiply if left.shape[-1] == 1 else np.matmul)(left, right, out=out)
+
+
 class Bias:
     """Adds a vector to every row of a fixed buffer, through one long row of copies of it."""
 
     def __init__(self, values: Float32Array, scratch: Scratch) -> None:
-        row_count, width = values.shape
+        row_count, width = math.prod(values.shape[:-1]), values.shape[-1]
         self._copies = scratch.allocate(math.gcd(row_count, BROADCAST_LENGTH // width), width)
         self._groups = values.reshape(-1, *self._copies.shape)
 

@@ -13,7 +13,7 @@ from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_range
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.training.broadcast import read_class_counts
-from orbital_rebalancer.training.client_round import ClientResult
+from orbital_rebalancer.training.client_round import ClientInput, ClientResult
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 
@@ -103,11 +103,19 @@ class LocalStep:
 
     def compute_result(self, compute_update: Callable[..., ClientResult]) -> ClientResult:
         """Train with a function like client_round.compute_update, and update the replay table."""
+        inputs = self.take_inputs()
+        return self.add_table(compute_update(self.model, self.recipe, self.broadcast, *inputs))
+
+    def take_inputs(self) -> ClientInput:
+        """Return the inputs of one computation of the update, which consumes their generator."""
         if self._rng is None:
             self.draw_tiles(self._usable)
         rng, self._rng = self._rng, None
-        inputs = self.tiles, self.labels, rng, self.client_state, self.flip_seed
-        result = compute_update(self.model, self.recipe, self.broadcast, *inputs)
+        assert rng is not None
+        return ClientInput(self.tiles, self.labels, rng, self.client_state, self.flip_seed)
+
+    def add_table(self, result: ClientResult) -> ClientResult:
+        """Put the next replay table into the client state of result, and return result."""
         if self.recipe.replay_share:
             table = self._table.add_round(self.tile_ids, result.errors)
             result.client_state.update(table.to_state())

@@ -5,7 +5,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.training.kernels import Relu
+from orbital_rebalancer.training.kernels import Relu, multiply_matrices
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.network import FEATURE_COUNT, LayerSize, NamedObserver
 
@@ -19,8 +19,8 @@ class DenseEncoder:
         self._layer, self._gradient = layers["input"], gradients["input"]
         self._means = np.tile(np.array(spec.pixel_mean, np.float32), spec.tile_size**2)
         self._factors = np.tile(1 / np.array(spec.pixel_scale, np.float32), spec.tile_size**2)
-        self._pixels = scratch.allocate(capacity, spec.pixel_byte_count)
-        self._features = scratch.allocate(capacity, FEATURE_COUNT)
+        self._pixels = scratch.allocate(len(self._gradient), capacity, spec.pixel_byte_count)
+        self._features = scratch.allocate(len(self._gradient), capacity, FEATURE_COUNT)
         self._relu = Relu(self._features)
 
     @staticmethod
@@ -40,5 +40,5 @@ class DenseEncoder:
         self._relu.run_backward(feature_gradients)
         if observe:
             observe("input", self._pixels, self._features)
-        np.matmul(self._pixels.T, self._features, out=self._gradient[:-1])
-        self._features.sum(axis=0, out=self._gradient[-1])
+        multiply_matrices(self._pixels.mT, self._features, self._gradient[:, :-1])
+        self._features.sum(axis=1, out=self._gradient[:, -1])

@@ -2,8 +2,13 @@
 
 Buffers hold a fixed number of tiles (the capacity): a larger batch accumulates its gradient over
 several passes and a smaller one is padded, so scratch memory stays near 1 MB for any batch size.
+
+Every buffer has a leading axis of members. A network with several members computes the gradients
+of that many satellites in one pass. Each member has its own matrix products, on equally aligned
+operands, so no bit of its result depends on the other members or on their number.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias
@@ -11,11 +16,11 @@ from typing import NamedTuple, Protocol, TypeAlias
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.base.scratch import Scratch
+from orbital_rebalancer.base.scratch import CACHE_LINE_BYTES, Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.work import Kernel
-from orbital_rebalancer.training.kernels import Relu, allocate_aligned
+from orbital_rebalancer.training.kernels import allocate_aligned, multiply_matrices
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.model import (
     LayerObserver,
@@ -30,6 +35,8 @@ from orbital_rebalancer.training.weight_signatures import WeightSignatures
 FEATURE_COUNT = 64
 HIDDEN_COUNT = 64
 MAX_PIXELS_PER_PASS = 32 * 16 * 16
+MAX_MEMBER_COUNT = 16
+"""The gradients of more members would leave the processor's second-level cache."""
 
 NamedObserver: TypeAlias = Callable[[str, Float32Array, Float32Array], None]
 """Receives a layer's name, its inputs[row, input] and the loss's gradients[row, output]."""
@@ -42,11 +49,20 @@ class LayerSize(NamedTuple):
     kernel: Kernel | None = None
 
 
+class MemberGradients(NamedTuple):
+    """The results of Model.compute_gradient, with a leading axis of members."""
+
+    gradients: Float32Array
+    losses: list[float]
+    errors: Float32Array
+
+
 class Encoder(Protocol):
     """The layers that map a tile to FEATURE_COUNT features.
 
     A layer is one matrix[input width + 1, output width] whose last row is the bias. A layer
-    with a Kernel is tied if its matrix has only a row for each input channel.
+    with a Kernel is tied if its matrix has only a row for each input channel. Its gradient
+    is one such matrix for each member.
     """
 
     def __init__(
@@ -58,7 +74,7 @@ class Encoder(Protocol):
         """Return the encoder's layers in order."""
 
     def run_forward(self, tiles: ByteArray) -> Float32Array:
-        """Map tiles[capacity, pixel_byte_count] to features[capacity, FEATURE_COUNT]."""
+        """Map tiles[member, capacity, byte] to features[member, capacity, FEATURE_COUNT]."""
 
     def run_backward(self, feature_gradients: Float32Array, observe: NamedObserver | None) -> None:
         """Write the gradients of the last forward pass. May overwrite feature_gradients."""
@@ -73,6 +89,7 @@ class Network:
         spec: TileSpec,
         batch_size: int,
         stage: Stage = Stage.WHOLE,
+        member_count: int = 1,
     ) -> None:
         self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
         layout = _build_layout(
@@ -92,6 +109,9 @@ class Network:
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
         self._evaluator: Network | None = None
+        self._member_count = member_count
+        self._group_networks: dict[int, Network] = {}
+        """By capacity, the networks with several members."""
         self._allocate_buffers(self._get_capacity(batch_size))
 
     def get_stage_model(self, stage: Stage) -> "Network":
@@ -117,18 +137,28 @@ class Network:
         spec, shapes, encoder_type = self.spec, self._shapes, self._encoder_type
         self._scratch = scratch = Scratch()
         self.parameters: Float32Array = scratch.allocate(count_parameters(shapes))
-        self._gradient = scratch.allocate(len(self.parameters))
         self._layers = split_tensors(self.parameters, shapes)
-        self._gradients = split_tensors(self._gradient, shapes)
+        self._gradient = self._allocate_members(scratch.allocate, len(self.parameters))
+        self._gradients = {
+            name: self._gradient[:, matrix.weight_offset : matrix.ranges[1].stop].reshape(
+                -1, *matrix.shape, copy=False
+            )
+            for name, matrix in self._matrices.items()
+        }
         self._capacity = capacity
         self._encoder = encoder_type(spec, capacity, self._layers, self._gradients, scratch)
-        self._features = allocate_aligned(FEATURE_COUNT + 1, capacity)
-        self._hidden = allocate_aligned(HIDDEN_COUNT + 1, capacity)
-        self._features[-1] = self._hidden[-1] = 1
-        self._relu = Relu(self._hidden[:-1])
-        self._logits = scratch.allocate(spec.class_count, capacity)
-        self._hidden_gradients = scratch.allocate(HIDDEN_COUNT, capacity)
-        self._feature_gradients = scratch.allocate(capacity, FEATURE_COUNT)
+        self._features = self._allocate_members(allocate_aligned, FEATURE_COUNT + 1, capacity)
+        self._hidden = self._allocate_members(allocate_aligned, HIDDEN_COUNT + 1, capacity)
+        self._features[:, -1] = self._hidden[:, -1] = 1
+        self._logits = self._allocate_members(scratch.allocate, spec.class_count, capacity)
+        self._hidden_gradients = scratch.allocate(self._member_count, HIDDEN_COUNT, capacity)
+        self._feature_gradients = scratch.allocate(self._member_count, capacity, FEATURE_COUNT)
+
+    def _allocate_members(self, allocate: Callable[..., Float32Array], *shape: int) -> Float32Array:
+        """Return zeros[member, *shape], of which each member starts on a cache line."""
+        size = math.prod(shape)
+        rows = allocate(self._member_count, size + -size % (CACHE_LINE_BYTES // 4))
+        return rows[:, :size].reshape(-1, *shape, copy=False)
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """He initialization, with zero biases."""
@@ -147,6 +177,7 @@ class Network:
         self._resize_buffers(batch_size or self._batch_size)
 
     def release_buffers(self) -> None:
+        self._group_networks = {}
         self._scratch.release()
         self._evaluator = None
         for model in self._stage_models.values():
@@ -159,10 +190,10 @@ class Network:
                 self._evaluator = self._build_network(self.layout.stage)
             self._evaluator.parameters[:] = self.parameters
             return self._evaluator.compute_logits(tiles)
-        logits = np.empty((len(tiles), len(self._logits)), np.float32)
+        logits = np.empty((len(tiles), self.spec.class_count), np.float32)
         for start in range(0, len(tiles), self._capacity):
             part = slice(start, start + self._capacity)
-            logits[part] = self._run_forward(tiles[part]).T
+            logits[part] = self._run_forward(tiles[None, part])[0].T
         return logits
 
     def compute_gradient(
@@ -176,18 +207,59 @@ class Network:
         def run_pass(start: int) -> Float32Array:
             part = slice(start, start + self._capacity)
             observer = observe and partial(self._observe_layer, observe, len(labels[part]))
-            return self._run_pass(
-                tiles[part], labels[part], self.errors[part], logit_offsets, class_weights, observer
-            )
+            member = tiles[None, part], labels[None, part], logit_offsets[None]
+            gradients, losses, errors = self._run_pass(*member, class_weights, len(tiles), observer)
+            self.loss += losses[0]
+            self.errors[part] = errors[0]
+            return gradients
 
         self.loss, self.errors = 0.0, np.empty(len(tiles), np.float32)
         if len(tiles) <= self._capacity:
-            return run_pass(0)
-        total = np.zeros_like(self._gradient)
-        for start in range(0, len(tiles), self._capacity):
-            total += run_pass(start)
-        self._gradient[:] = total
-        return self._gradient
+            run_pass(0)
+        else:
+            total = np.zeros_like(self._gradient)
+            for start in range(0, len(tiles), self._capacity):
+                total += run_pass(start)
+            self._gradient[:] = total
+        return self._gradient.reshape(-1)
+
+    def count_members(self, batch_size: int) -> int:
+        """Return how many batches compute_member_gradients takes. 0 if one needs several passes."""
+        return min(self._get_capacity(MAX_PIXELS_PER_PASS) // batch_size, MAX_MEMBER_COUNT)
+
+    def compute_member_gradients(
+        self,
+        parameters: Float32Array,
+        batch_size: int,
+        tiles: ByteArray,
+        labels: IntArray,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None,
+    ) -> MemberGradients:
+        """Return what compute_gradient returns for each member after start_training(batch_size).
+
+        tiles, labels and logit_offsets have a leading axis of at most count_members(batch_size).
+        """
+        count, network = len(tiles), self
+        if count == 1:
+            self._resize_buffers(batch_size)
+        else:
+            network = self._get_group_network(batch_size)
+            if count < network._member_count:
+                padded = np.arange(network._member_count) % count
+                tiles, labels, logit_offsets = tiles[padded], labels[padded], logit_offsets[padded]
+        network.parameters[:] = parameters
+        gradients, losses, errors = network._run_pass(
+            tiles, labels, logit_offsets, class_weights, tiles.shape[1], None
+        )
+        return MemberGradients(gradients[:count], losses[:count], errors[:count])
+
+    def _get_group_network(self, capacity: int) -> "Network":
+        if capacity not in self._group_networks:
+            stage, member_count = self.layout.stage, self.count_members(capacity)
+            network = Network(self._encoder_type, self.spec, capacity, stage, member_count)
+            self._group_networks[capacity] = network
+        return self._group_networks[capacity]
 
     def _observe_layer(
         self,
@@ -216,61 +288,59 @@ class Network:
             layer[-1] = tensors[f"{name}.bias"]
 
     def _run_forward(self, tiles: ByteArray) -> Float32Array:
-        """Return logits[C, len(tiles)], a view of the buffer."""
-        tile_count = len(tiles)
+        """Return logits[member, C, tile] for tiles[member, tile, byte], a view of the buffer."""
+        tile_count, activations = tiles.shape[1], self._hidden[:, :-1]
         if tile_count < self._capacity:
-            padding = np.zeros((self._capacity - tile_count, tiles.shape[1]), np.uint8)
-            tiles = np.concatenate([tiles, padding])
-        self._features[:-1] = self._encoder.run_forward(tiles).T
-        np.dot(self._layers["hidden"].T, self._features, out=self._hidden[:-1])
-        self._relu.run_forward()
-        np.dot(self._layers["output"].T, self._hidden, out=self._logits)
-        return self._logits[:, :tile_count]
+            padding = np.zeros((len(tiles), self._capacity - tile_count, tiles.shape[2]), np.uint8)
+            tiles = np.concatenate([tiles, padding], axis=1)
+        self._features[:, :-1] = self._encoder.run_forward(tiles).mT
+        np.matmul(self._layers["hidden"].T, self._features, out=activations)
+        np.maximum(activations, 0, out=activations)
+        np.matmul(self._layers["output"].T, self._hidden, out=self._logits)
+        return self._logits[..., :tile_count]
 
     def _run_pass(
         self,
         tiles: ByteArray,
         labels: IntArray,
-        errors: Float32Array,
         logit_offsets: Float32Array,
         class_weights: Float32Array | None,
+        batch_size: int,
         observe: NamedObserver | None,
-    ) -> Float32Array:
-        """Add the tiles' share of the batch's loss, write errors, and return the gradient."""
-        batch_size = len(self.errors)
+    ) -> MemberGradients:
+        """Return the tiles' share of the gradient and of the loss of a batch of batch_size."""
         values = self._run_forward(tiles)
-        values += logit_offsets[:, None]
-        values -= np.maximum.reduce(values)
-        targets = self._one_hot.take(labels, axis=1)
-        losses = -np.add.reduce(values * targets)
+        values += logit_offsets[..., None]
+        values -= np.maximum.reduce(values, 1, keepdims=True)
+        targets = self._one_hot.take(labels, axis=0).mT
+        label_logits = np.add.reduce(values * targets, 1)
         np.exp(values, out=values)
-        totals = np.add.reduce(values)
-        losses += np.log(totals)
-        np.negative(np.expm1(-losses), out=errors)
-        values /= totals
+        totals = np.add.reduce(values, 1)
+        losses = np.log(totals) - label_logits
+        errors = -np.expm1(-losses)
+        values /= totals[:, None]
         values -= targets
         values /= batch_size
         if class_weights is not None:
             weights = class_weights[labels]
-            values *= weights
+            values *= weights[:, None]
             losses *= weights
-        self.loss += float(np.add.reduce(losses)) / batch_size
-        if len(tiles) < self._capacity:
-            self._logits[:, len(tiles) :] = 0
+        if tiles.shape[1] < self._capacity:
+            self._logits[..., tiles.shape[1] :] = 0
 
-        # Each activation buffer is overwritten with its gradients once it has been used.
+        activations, gradients = self._hidden[:, :-1], self._hidden_gradients
         if observe:
-            observe("output", self._hidden[:-1].T, self._logits.T)
-        np.dot(self._hidden, self._logits.T, out=self._gradients["output"])
-        np.dot(self._layers["output"][:-1], self._logits, out=self._hidden_gradients)
-        self._relu.run_backward(self._hidden_gradients)
-        gradients = self._hidden[:-1].T
+            observe("output", activations.mT, self._logits.mT)
+        multiply_matrices(self._hidden, self._logits.mT, self._gradients["output"])
+        np.matmul(self._layers["output"][:-1], self._logits, out=gradients)
+        gradients *= np.sign(activations)
         if observe:
-            observe("hidden", self._features[:-1].T, gradients)
-        np.dot(self._features, gradients, out=self._gradients["hidden"])
-        np.dot(gradients, self._layers["hidden"][:-1].T, out=self._feature_gradients)
+            observe("hidden", self._features[:, :-1].mT, gradients.mT)
+        multiply_matrices(self._features, gradients.mT, self._gradients["hidden"])
+        np.matmul(gradients.mT, self._layers["hidden"][:-1].T, out=self._feature_gradients)
         self._encoder.run_backward(self._feature_gradients, observe)
-        return self._gradient
+        mean_losses = [loss / batch_size for loss in np.add.reduce(losses, 1).tolist()]
+        return MemberGradients(self._gradient, mean_losses, errors)
 
 
 def _build_layout(sizes: dict[str, LayerSize]) -> ParameterLayout:

@@ -5,7 +5,8 @@ then over the 4x4 blocks. Nearly all of a run's arithmetic is here (journal/sgd-
 With tied taps, the second product reads the mean of each block's four patches.
 """
 
-from functools import cache
+import math
+from functools import cache, partial
 
 import numpy as np
 
@@ -42,20 +43,21 @@ class PatchEncoder:
         input_count = len(self._block_weight)
         self._transposed_block_weight = scratch.allocate(FEATURE_COUNT, input_count)
 
-        position_count = (spec.tile_size // 4) ** 2
-        block_count = capacity * position_count
-        self._pixels = scratch.allocate(4 * block_count, 4 * spec.band_count)
-        self._ones = allocate_aligned(len(self._pixels))
+        member_count, position_count = len(self._patch_gradient), (spec.tile_size // 4) ** 2
+        block_count, allocate = capacity * position_count, partial(scratch.allocate, member_count)
+        self._raw_gradient = allocate(*self._patch_layer.shape)
+        self._pixels = allocate(4 * block_count, 4 * spec.band_count)
+        self._ones = allocate_aligned(4 * block_count)
         self._ones[:] = 1
-        self._patches = scratch.allocate(4 * block_count, PATCH_CHANNEL_COUNT)
+        self._patches = allocate(4 * block_count, PATCH_CHANNEL_COUNT)
         self._is_tied = input_count < BLOCK_INPUT_COUNT
-        self._block_patches = self._patches.reshape(block_count, 4, PATCH_CHANNEL_COUNT)
-        self._block_inputs = self._patches.reshape(block_count, BLOCK_INPUT_COUNT)
+        self._block_patches = self._patches.reshape(-1, 4, PATCH_CHANNEL_COUNT)
+        self._block_inputs = self._patches.reshape(-1, block_count, BLOCK_INPUT_COUNT)
         if self._is_tied:
-            self._block_inputs = scratch.allocate(block_count, input_count)
-        self._blocks = scratch.allocate(block_count, FEATURE_COUNT)
-        self._tile_blocks = self._blocks.reshape(capacity, position_count, FEATURE_COUNT)
-        self._features = scratch.allocate(capacity, FEATURE_COUNT)
+            self._block_inputs = allocate(block_count, input_count)
+        self._blocks = allocate(block_count, FEATURE_COUNT)
+        self._tile_blocks = self._blocks.reshape(-1, capacity, position_count, FEATURE_COUNT)
+        self._features = allocate(capacity, FEATURE_COUNT)
         self._patch_bias, self._block_bias = (
             Bias(self._patches, scratch),
             Bias(self._blocks, scratch),
@@ -67,14 +69,17 @@ class PatchEncoder:
 
         is_split = has_small_matrix_kernel() and block_count % ROWS_PER_PRODUCT == 0
         product_count = block_count // ROWS_PER_PRODUCT if is_split else 1
-        self._stacked_inputs = self._block_inputs.reshape(product_count, -1, input_count)
-        self._stacked_blocks = self._blocks.reshape(product_count, -1, FEATURE_COUNT)
+        stack = member_count, product_count
+        self._stacked_inputs = self._block_inputs.reshape(*stack, -1, input_count)
+        self._stacked_blocks = self._blocks.reshape(*stack, -1, FEATURE_COUNT)
         # The partial gradients are summed before the activation gradients overwrite them.
-        partial_count = product_count * self._block_weight.size
+        partial_count = math.prod(stack) * self._block_weight.size if product_count > 1 else 0
         shared = scratch.allocate(max(partial_count, self._block_inputs.size))
-        self._partial_gradients = shared[:partial_count].reshape(-1, *self._block_weight.shape)
+        self._partial_gradients = self._block_gradient[:, None, :-1]
+        if partial_count:
+            self._partial_gradients = shared[:partial_count].reshape(*stack, input_count, -1)
         self._input_gradients = shared[: self._block_inputs.size].reshape(
-            block_count, -1, PATCH_CHANNEL_COUNT
+            len(self._block_patches), -1, PATCH_CHANNEL_COUNT
         )
         self._stacked_gradients = self._input_gradients.reshape(self._stacked_inputs.shape)
 
@@ -94,7 +99,8 @@ class PatchEncoder:
         self._patch_bias.add_vector(self._raw_layer[-1])
         self._patch_relu.run_forward()
         if self._is_tied:
-            np.einsum("bpc->bc", self._block_patches, out=self._block_inputs)
+            sums = self._block_inputs.reshape(-1, PATCH_CHANNEL_COUNT)
+            np.einsum("bpc->bc", self._block_patches, out=sums)
             self._block_inputs *= 0.25
         np.matmul(self._stacked_inputs, self._block_weight, out=self._stacked_blocks)
         self._block_bias.add_vector(self._block_layer[-1])
@@ -105,14 +111,17 @@ class PatchEncoder:
     def run_backward(self, feature_gradients: Float32Array, observe: NamedObserver | None) -> None:
         ones = self._ones  # a product with ones sums columns 10 times faster than np.sum
         feature_gradients *= self._pooling_weights[0]
-        self._block_relu.run_backward(feature_gradients[:, None])
+        self._block_relu.run_backward(feature_gradients[:, :, None])
         if observe:
             observe("block", self._block_inputs, self._blocks)
         partials = self._partial_gradients
         np.matmul(self._stacked_inputs.mT, self._stacked_blocks, out=partials)
-        weight_gradient = self._block_gradient[:-1].reshape(-1)
-        np.dot(ones[: len(partials)], partials.reshape(len(partials), -1), out=weight_gradient)
-        np.dot(ones[: len(self._blocks)], self._blocks, out=self._block_gradient[-1])
+        member_count, product_count = partials.shape[:2]
+        if product_count > 1:
+            terms = partials.reshape(member_count, product_count, -1)
+            sums = self._block_gradient[:, :-1].reshape(member_count, -1, copy=False)
+            np.matmul(ones[:product_count], terms, out=sums)
+        np.matmul(ones[: self._blocks.shape[1]], self._blocks, out=self._block_gradient[:, -1])
 
         self._transposed_block_weight[:] = self._block_weight.T
         np.matmul(self._stacked_blocks, self._transposed_block_weight, out=self._stacked_gradients)
@@ -123,10 +132,9 @@ class PatchEncoder:
             inputs = self._pixels @ self._normalization[:-1, :-1]
             inputs += self._normalization[-1, :-1]
             observe("patch", inputs, self._patches)
-        raw_gradient = self._raw_layer
-        np.matmul(self._pixels.T, self._patches, out=raw_gradient[:-1])
-        np.dot(ones, self._patches, out=raw_gradient[-1])
-        np.dot(self._normalization.T, raw_gradient, out=self._patch_gradient)
+        np.matmul(self._pixels.mT, self._patches, out=self._raw_gradient[:, :-1])
+        np.matmul(ones, self._patches, out=self._raw_gradient[:, -1])
+        np.matmul(self._normalization.T, self._raw_gradient, out=self._patch_gradient)
 
 
 @cache

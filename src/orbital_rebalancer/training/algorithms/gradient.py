@@ -7,6 +7,7 @@ from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, Lo
 
 BATCH_MULTIPLE = 8
 """Lets a model keep its buffers when the sample count changes slightly between rounds."""
+MAX_UNPADDED_COUNT = 4
 
 
 class OneGradient(ClientAlgorithm):
@@ -22,8 +23,8 @@ class OneGradient(ClientAlgorithm):
         return change
 
     def get_batch_size(self, sample_count: int) -> int:
-        if sample_count == 1:
-            return 1
+        if sample_count <= min(MAX_UNPADDED_COUNT, self.recipe.batch_size):
+            return sample_count
         size = sample_count / math.ceil(sample_count / self.recipe.batch_size)
         return min(BATCH_MULTIPLE * math.ceil(size / BATCH_MULTIPLE), self.recipe.batch_size)
 
