@@ -10,12 +10,15 @@ import sqlite3
 import subprocess
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 from cli_runner import COMMAND, TIMEOUT_S, is_alive, wait_until
 
+from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import read_events
-from orbital_rebalancer.records.log import decode_log_record
+from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import LogReader
 
@@ -150,6 +153,17 @@ def write_faults(path, rows):
 
 def get_outcome(summary):
     return summary["model_sha256"], summary["mission_time_s"], summary["moved_tile_count"]
+
+
+def list_commits(summary):
+    """Return the encoded commits, without what depends on the wall clock."""
+    with open_log(RunDirectory(Path(summary["directory"]))) as (entries, _):
+        records = [decode_log_record(payload) for _, _, payload in entries]
+    return [
+        encode(msgspec.structs.replace(record, previous_hash=b"", wall_s=0.0))
+        for record in records
+        if isinstance(record, Commit)
+    ]
 
 
 def list_events(summary, type_name):

@@ -7,12 +7,20 @@ from unittest import mock
 
 import pytest
 from cli_runner import QUICK_OPTIONS, is_alive, run_command, run_json_command, wait_until
-from cluster_support import ORBIT_SETTINGS, SCENARIO, build_options, get_outcome, write_faults
+from cluster_support import (
+    ORBIT_SETTINGS,
+    SCENARIO,
+    build_options,
+    get_outcome,
+    list_commits,
+    write_faults,
+)
 
 import orbital_rebalancer
 from orbital_rebalancer.base.engines import ENGINES
 from orbital_rebalancer.runs.run import choose_engine
 from orbital_rebalancer.runtime.unsynced_files import MARKER_NAME
+from orbital_rebalancer.scenario.faults import FAULT_KINDS
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 IMPORT_SETTINGS = {"import_directories": json.dumps([str(SCENARIO.parent), str(EXAMPLES)])}
@@ -40,6 +48,14 @@ DISK_FAULTS = [
     "170,stale_live_disk,sat6;sat7,50",
     "210,corrupt_disk,sat8,",
 ]
+SMALL_STEPS = ORBIT_SETTINGS | {
+    "planner.policy": "none",
+    "training.algorithm": "shampoo",
+    "training.whitening": "false",
+    "training.tiles_per_s": 0.2,
+    "training.horizon_s": 200,
+}
+"""Its satellites share passes through the model, and begin to replay their tiles."""
 CASES = {
     "moves": ({}, []),
     "node_faults": ({}, NODE_FAULTS),
@@ -50,6 +66,12 @@ CASES = {
     "bursts": (BURSTS | {"training.horizon_s": 400}, []),
     "orbit_bursts": (ORBIT_SETTINGS | BURSTS | {"training.horizon_s": 400}, []),
     "budget": (ORBIT_SETTINGS | {"training.energy_budget_wh": 15}, []),
+    "batched_steps": (SMALL_STEPS | {"training.samples_per_round": 1}, []),
+    "batched_steps_with_faults": (
+        SMALL_STEPS | {"training.samples_per_round": 3, "faults.random_per_epoch": 1},
+        [],
+    ),
+    "factors": (SMALL_STEPS | {"training.algorithm": "kfac", "training.samples_per_round": 2}, []),
     "custom_algorithm": (
         IMPORT_SETTINGS
         | {"training.algorithm": "custom_algorithm:fedyogi", "training.horizon_s": 300},
@@ -61,6 +83,21 @@ CASES = {
     ),
 }
 """By name, the settings and the rows of the fault schedule."""
+KILL_SETTINGS = {"planner.policy": "killing_policy:KillingPolicy", "training.horizon_s": 330}
+RANDOM_FAULTS = {
+    "faults.random_per_epoch": 3,
+    "faults.random_kinds": json.dumps(FAULT_KINDS),
+    "training.min_participation": 0.5,
+}
+ORBIT_FAULTS = ["40,crash,leader,30", "90,wipe_live_disk,sat3,", "130,pause,sat5,40"]
+KILL_CASES = {
+    "node_faults": ({}, NODE_FAULTS, 90),
+    "disk_faults": (NO_ARCHIVE, DISK_FAULTS, 90),
+    "random_faults": (RANDOM_FAULTS, [], 90),
+    "orbit": (ORBIT_SETTINGS | {"training.horizon_s": 200}, ORBIT_FAULTS, 250),
+}
+"""By name, the settings, the rows of the fault schedule, and the deliveries between two kills."""
+KILL_COUNT = 2
 
 
 def select_results(summary):
@@ -126,6 +163,33 @@ def test_stopped_run_resumes_to_the_same_result(
     assert (summary["engine"], summary["term_count"]) == ("in-process", 2)
     assert get_outcome(summary) == get_outcome(reference)
     assert not (directory / MARKER_NAME).exists()
+
+
+def read_summary(launcher):
+    output, _ = launcher.process.communicate()
+    assert launcher.process.returncode in (0, 3) and output, launcher.read_stderr()
+    summary = json.loads(output)
+    assert (summary["engine"], summary["violations"]) == ("in-process", [])
+    return summary
+
+
+@pytest.mark.parametrize("case", KILL_CASES)
+def test_killed_engine_resumes_to_the_same_commits(start_launcher, tmp_path, case):
+    settings, fault_rows, event_count = KILL_CASES[case]
+    if fault_rows:
+        settings = settings | write_faults(tmp_path / "faults.csv", fault_rows)
+    options = ["--engine", "in-process", *build_options(KILL_SETTINGS | settings), "--output"]
+    reference = start_launcher(tmp_path / "first", "run", SCENARIO, *options, tmp_path / "first")
+    directory, environment = tmp_path / "second", {"KILL_EVENT_COUNT": str(event_count)}
+    arguments = ["run", SCENARIO, *options, directory]
+    for _ in range(KILL_COUNT):
+        launcher = start_launcher(directory, *arguments, environment=environment)
+        launcher.process.communicate()
+        assert "`resume` continues the run" in launcher.read_stderr()
+        arguments = ["resume", directory]
+    summary, expected = read_summary(start_launcher(directory, *arguments)), read_summary(reference)
+    assert summary["fault_count"] == expected["fault_count"] >= max(len(fault_rows), 1)
+    assert list_commits(summary) == list_commits(expected)
 
 
 def test_unsynced_run_of_another_boot_is_refused(start_engine):

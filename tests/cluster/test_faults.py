@@ -3,9 +3,7 @@
 import json
 import shutil
 import signal
-from pathlib import Path
 
-import msgspec
 import pytest
 from cli_runner import wait_until
 from cluster_support import (
@@ -13,16 +11,13 @@ from cluster_support import (
     SCENARIO,
     assert_only_amendments_differ,
     build_options,
+    list_commits,
     list_events,
     read_epochs,
     write_faults,
 )
 
 from orbital_rebalancer.checker.check import check_run
-from orbital_rebalancer.checker.run_files import open_log
-from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Commit, decode_log_record
-from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.faults import (
     FAULT_KINDS,
@@ -115,17 +110,6 @@ def test_leader_crash_and_pause_on_sqlite_keep_the_model(
     summary = start_run(settings | {"cluster.standby_count": standby_count}).wait()
     assert summary["term_count"] >= 2 + standby_count
     assert_only_amendments_differ(summary, reference, 2)
-
-
-def list_commits(summary):
-    """Return the encoded commits, without what depends on the wall clock."""
-    with open_log(RunDirectory(Path(summary["directory"]))) as (entries, _):
-        records = [decode_log_record(payload) for _, _, payload in entries]
-    return [
-        encode(msgspec.structs.replace(record, previous_hash=b"", wall_s=0.0))
-        for record in records
-        if isinstance(record, Commit)
-    ]
 
 
 @pytest.mark.parametrize(
