@@ -42,6 +42,22 @@ def test_validate_reports_a_limit_of_processes(tmp_path, monkeypatch):
     assert shortfall.endswith("job_7/pids.max is 20, of which 17 are unused")
 
 
+def test_in_process_run_needs_no_process_per_satellite(tmp_path, monkeypatch):
+    emulate_cgroup(monkeypatch, tmp_path, {"pids.max": 20, "pids.current": 3})
+    inputs = load_inputs(load_scenario())
+    assert validate_inputs(inputs, tmp_path, "in-process")["shortfall"] is None
+
+
+def test_large_fleet_fits_into_less_memory_in_one_process(tmp_path, monkeypatch):
+    available = estimate.AvailableResources(memory_bytes=2**30, disk_bytes=2**40)
+    monkeypatch.setattr(estimate, "measure_available_resources", lambda directory: available)
+    settings = {"constellation.planes": 15, "constellation.satellites_per_plane": 10}
+    scenario = load_scenario(None, settings)
+    with pytest.raises(InputError, match="too little memory"):
+        estimate.prepare_run(scenario, tmp_path)
+    assert estimate.prepare_run(scenario, tmp_path, "in-process").world.satellite_count == 150
+
+
 def test_model_workers_fit_in_a_memory_limit(tmp_path, monkeypatch):
     monkeypatch.setattr(model_workers, "get_core_count", lambda: 64)
     emulate_cgroup(monkeypatch, tmp_path, {"memory.max": 4 * 2**30})

@@ -46,7 +46,7 @@ OutputOption = Annotated[
 ]
 JobsOption = Annotated[
     int | None,
-    typer.Option(min=1, help="Most runs at once, if memory and disk allow. Default: cores / 2."),
+    typer.Option(min=1, help="Most runs at once, if memory and disk allow. Default: one per core."),
 ]
 ShardOption = Annotated[
     str, typer.Option(metavar="I/N", help="Run only part I of N, counted from 0.")

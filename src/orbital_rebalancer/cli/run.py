@@ -70,7 +70,7 @@ def run_job(
 
     name = scenario_path.stem if scenario_path else "small"
     with isolate_user_code() as convert_path:
-        inputs = prepare_run(scenario, output and convert_path(output))
+        inputs = prepare_run(scenario, output and convert_path(output), engine)
         with chdir(convert_path(Path())):
             directory = output or choose_run_directory(name)
         print_settings(inputs)

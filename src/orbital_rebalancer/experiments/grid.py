@@ -20,7 +20,6 @@ from xxhash import xxh3_64_hexdigest
 from orbital_rebalancer.base.engines import Engine, require_supported_log
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked
-from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.experiments.archive import archive_results, get_grid_lock_path, lock_grid
 from orbital_rebalancer.experiments.cells import (
@@ -57,7 +56,6 @@ from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CELL_COUNT = 100_000
-CORES_PER_JOB = 2
 MAX_ATTEMPT_COUNT = 3
 """Attempts at a run without an unscheduled fault."""
 
@@ -92,7 +90,7 @@ class GridOptions:
     output_directory: Path | None = None
     """If None: runs/KIND-HASH, which the same grid finds again."""
     job_count: int | None = None
-    """Upper bound on simultaneous runs. If None: one per CORES_PER_JOB cores."""
+    """Upper bound on simultaneous runs. If None: as many as have their CORES_PER_RUN."""
     shard_index: int = 0
     shard_count: int = 1
     keep_runs: bool = False
@@ -221,7 +219,9 @@ def _execute_pending(results: list[CellResult], job_count: int, options: GridOpt
             for index in [index for index, worker in workers.items() if not worker.is_running()]:
                 with workers.pop(index) as worker:
                     may_repeat = attempt_counts[index] < MAX_ATTEMPT_COUNT
-                    results[index] = _collect_result(worker, results[index], may_repeat)
+                    results[index] = _collect_result(
+                        worker, results[index], may_repeat, options.engine
+                    )
                 if results[index].status == "pending":
                     pending.append(index)
                 report_progress(results, index)
@@ -289,16 +289,19 @@ def _validate_pending(results: list[CellResult], directory: Path, options: GridO
     if all(result.status != "pending" for result in results):
         return 1
     cells = [(result.cell.labels, result.cell.scenario) for result in results]
-    reasons, fitting_count = validate_cells(
-        cells, [result.status == "pending" for result in results], directory
+    are_pending = [result.status == "pending" for result in results]
+    reasons, job_count = validate_cells(
+        cells, are_pending, directory, options.engine, options.job_count
     )
     for index, (result, reason) in enumerate(zip(results, reasons, strict=True)):
         if reason is not None:
             results[index] = replace(result, status="infeasible", summary={"reason": reason})
-    return max(1, min(options.job_count or get_core_count() // CORES_PER_JOB, fitting_count))
+    return job_count
 
 
-def _collect_result(worker: Worker, result: CellResult, may_repeat: bool) -> CellResult:
+def _collect_result(
+    worker: Worker, result: CellResult, may_repeat: bool, engine: Engine | None
+) -> CellResult:
     try:
         worker.wait_for_result()
     except (InputError, WorkerError, DisturbedRunError) as error:
@@ -306,7 +309,9 @@ def _collect_result(worker: Worker, result: CellResult, may_repeat: bool) -> Cel
         if may_repeat and (isinstance(error, DisturbedRunError) or worker.was_killed()):
             return replace(result, summary={"reason": f"to be repeated: {reason}"})
         is_new = not (result.directory / RESULT_FILE).exists()
-        if is_new and (cause := find_infeasibility(result.cell.scenario, result.directory, error)):
+        if is_new and (
+            cause := find_infeasibility(result.cell.scenario, result.directory, engine, error)
+        ):
             return _record_infeasible(result, cause)
         if result.directory.is_dir() and is_new:
             shutil.rmtree(RunDirectory(result.directory).satellites, ignore_errors=True)

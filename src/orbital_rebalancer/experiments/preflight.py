@@ -6,7 +6,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError, ResourceError
+from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.base.system_limits import list_process_limits
 from orbital_rebalancer.experiments.worker import execute_task
 from orbital_rebalancer.runs.resources import Resources, measure_available_resources
@@ -14,6 +16,7 @@ from orbital_rebalancer.runtime.process_limits import count_processes
 from orbital_rebalancer.scenario.schema import Scenario
 
 USABLE_RESOURCE_SHARE = 0.8
+CORES_PER_RUN: dict[Engine, int] = {"processes": 2, "in-process": 1}
 Labels = dict[str, Any]
 Report = dict[str, Any]
 
@@ -30,7 +33,9 @@ def _format_text_labels(labels: Labels) -> str:
     return format_labels({name: value for name, value in labels.items() if isinstance(value, str)})
 
 
-def _validate_scenarios(scenarios: Sequence[Scenario], directory: Path) -> list[Report]:
+def _validate_scenarios(
+    scenarios: Sequence[Scenario], directory: Path, engine: Engine | None
+) -> list[Report]:
     """Scenarios with different import_directories may not share an interpreter."""
     reports: dict[int, Report] = {}
     for directories in {scenario.import_directories for scenario in scenarios}:
@@ -39,19 +44,21 @@ def _validate_scenarios(scenarios: Sequence[Scenario], directory: Path) -> list[
             for index, scenario in enumerate(scenarios)
             if scenario.import_directories == directories
         }
-        results = execute_task("validate", list(group.values()), directory)
+        results = execute_task("validate", list(group.values()), directory, engine=engine)
         reports.update(zip(group, results, strict=True))
     return [reports[index] for index in range(len(scenarios))]
 
 
-def find_infeasibility(scenario: Scenario, directory: Path, error: Exception) -> str | None:
+def find_infeasibility(
+    scenario: Scenario, directory: Path, engine: Engine | None, error: Exception
+) -> str | None:
     """Return the reason if a run ended with error because its own seed is infeasible.
 
     Raise ResourceError if the machine refused the run, and still lacks the resources for it.
     """
     if not isinstance(error, InputError):
         return None
-    [report] = _validate_scenarios([scenario], directory)
+    [report] = _validate_scenarios([scenario], directory, engine)
     if isinstance(error, ResourceError) and (shortfall := report.get("shortfall")):
         raise ResourceError(shortfall) from error
     return str(error) if report.get("reason") == str(error) else None
@@ -95,10 +102,16 @@ def require_usable_cells(
 
 
 def validate_cells(
-    cells: Sequence[tuple[Labels, Scenario]], are_pending: Sequence[bool], directory: Path
+    cells: Sequence[tuple[Labels, Scenario]],
+    are_pending: Sequence[bool],
+    directory: Path,
+    engine: Engine | None,
+    job_count: int | None,
 ) -> tuple[list[str | None], int]:
     """Validate one pending seed of each setting, or all if that one is invalid. Return why each
-    cell is infeasible, or None, and how many of the largest run fit on this machine.
+    cell is infeasible, or None, and how many runs may execute at once.
+
+    That is at most job_count, which by default gives each run the cores that its engine needs.
     """
     settings: dict[str, list[int]] = {}
     for index in itertools.compress(range(len(cells)), are_pending):
@@ -106,7 +119,7 @@ def validate_cells(
 
     def validate_indices(indices: Sequence[int]) -> dict[int, Report]:
         scenarios = [cells[index][1] for index in indices]
-        return dict(zip(indices, _validate_scenarios(scenarios, directory), strict=True))
+        return dict(zip(indices, _validate_scenarios(scenarios, directory, engine), strict=True))
 
     reports = validate_indices([first for first, *_ in settings.values()])
     reports |= validate_indices(
@@ -123,8 +136,13 @@ def validate_cells(
     fitting_counts = []
     for report in (report for report in reports.values() if report["valid"]):
         required = Resources(report["estimated_memory_bytes"], report["estimated_disk_bytes"])
-        process_count = count_processes(report["satellite_count"])
+        process_count = count_processes(report["satellite_count"], report["engine"])
         fitting_counts.append(available.compute_fitting_count(required))
         fitting_counts += [limit.available_count / process_count for limit in process_limits]
     reasons = [reports.get(index, {}).get("reason") for index in range(len(cells))]
-    return reasons, int(USABLE_RESOURCE_SHARE * min(fitting_counts, default=1))
+    engines = [report["engine"] for report in reports.values() if report["valid"]]
+    job_count = job_count or get_core_count() // max(
+        map(CORES_PER_RUN.__getitem__, engines), default=1
+    )
+    fitting_count = int(USABLE_RESOURCE_SHARE * min(fitting_counts, default=1))
+    return reasons, max(1, min(job_count, fitting_count))

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import (
     InfeasibleError,
     InputError,
@@ -27,7 +28,7 @@ from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.outputs import format_json, write_json
 from orbital_rebalancer.runs.plan import build_plan_report, load_policy_forecast
 from orbital_rebalancer.runs.resources import prepare_run
-from orbital_rebalancer.runs.run import run_scenario
+from orbital_rebalancer.runs.run import choose_engine, run_scenario
 from orbital_rebalancer.runs.validate import validate_inputs
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_scenario
@@ -68,6 +69,11 @@ def _examine_setting(examine: Callable[[Inputs], Report], scenario: Scenario) ->
         return {"valid": False, "error": traceback.format_exc()}
 
 
+def _validate_run(directory: Path, inputs: Inputs, engine: Engine | None) -> Report:
+    engine = engine or choose_engine(inputs)
+    return validate_inputs(inputs, directory, engine) | {"engine": engine}
+
+
 def _forecast_settings(scenarios: Sequence[Scenario], directory: Path, job_count: int) -> None:
     """Write each scenario's report to INDEX.json in directory, from a process of its own."""
 
@@ -95,7 +101,7 @@ def _execute_task(task: Task) -> Any:
     path = Path(task.path)
     match task.name:
         case "validate":
-            validate = partial(_examine_setting, partial(validate_inputs, output_directory=path))
+            validate = partial(_examine_setting, partial(_validate_run, path, **task.options))
             return map_in_workers(validate, task.scenarios, MAX_VALIDATION_WORKER_COUNT)
         case "forecast":
             _forecast_settings(task.scenarios, path, **task.options)
@@ -105,7 +111,7 @@ def _execute_task(task: Task) -> Any:
         case "plan_and_save":
             return build_plan_report(load_inputs(task.scenarios[0]), path)
         case "run":
-            inputs = prepare_run(task.scenarios[0], path)
+            inputs = prepare_run(task.scenarios[0], path, task.options["engine"])
             for notice in inputs.notices:
                 print(f"Notice: {notice}", file=sys.stderr, flush=True)
             return run_scenario(inputs, path, **task.options)

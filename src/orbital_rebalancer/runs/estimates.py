@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
@@ -27,7 +28,11 @@ from orbital_rebalancer.training.round import build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import initialize_state
 
 BASE_MEMORY_BYTES = 130 * 2**20
-SATELLITE_MEMORY_BYTES = 8 * 2**20
+SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
+IN_PROCESS_MEMORY_BYTES = 100 * 2**20
+"""For the planners of the engine and of the forecast (journal/in-process-engine.md)."""
+IN_PROCESS_WORKER_COUNT = 2
+"""With a large model, the in-process engine needs the memory of up to this many model workers."""
 SATELLITE_COPIED_BYTES = 9 * 2**19
 """The pages of the launcher's heap that a forked satellite copies in the course of a job."""
 COPY_DECAY_ROUND_COUNT = 120
@@ -124,22 +129,25 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     return math.ceil(DISK_MARGIN * byte_count)
 
 
-def estimate_memory_bytes(inputs: Inputs, workload: Workload, host_count: int = 1) -> int:
+def estimate_memory_bytes(
+    inputs: Inputs, workload: Workload, host_count: int = 1, engine: Engine = "processes"
+) -> int:
     """Return the peak of the summed PSS of the run's processes."""
     initial_bytes = max(
-        _estimate_recipe_memory_bytes(inputs, recipe, host_count)
+        _estimate_recipe_memory_bytes(inputs, recipe, host_count, engine)
         for recipe in _list_used_recipes(inputs, workload)
     )
     return initial_bytes + _estimate_growth_bytes(
-        inputs.world.satellite_count, workload.round_count
+        inputs.world.satellite_count, workload.round_count, engine
     )
 
 
-def _estimate_growth_bytes(satellite_count: int, round_count: float) -> int:
+def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Engine) -> int:
     """Return what round_count rounds add to the memory (journal/bug-memory-of-long-jobs.md)."""
+    process_count = satellite_count if engine == "processes" else 1
     copied_bytes = SATELLITE_COPIED_BYTES * (1 - math.exp(-round_count / COPY_DECAY_ROUND_COUNT))
     round_bytes = MEMORY_BYTES_PER_ROUND + satellite_count * MEMORY_BYTES_PER_SATELLITE_ROUND
-    return math.ceil(satellite_count * copied_bytes + round_count * round_bytes)
+    return math.ceil(process_count * copied_bytes + round_count * round_bytes)
 
 
 def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
@@ -147,7 +155,9 @@ def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
     return [recipe for recipe in recipes if recipe.algorithm in workload.algorithms] or recipes
 
 
-def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: int) -> int:
+def _estimate_recipe_memory_bytes(
+    inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine
+) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
     shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
@@ -156,7 +166,15 @@ def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: in
     state_count = SERVER_STATE_COPY_COUNT + replica_count * REPLICA_STATE_COPY_COUNT
     shared_bytes += state_count * _count_state_bytes(inputs, recipe)
     tensor_bytes = _count_tensor_bytes(inputs, recipe)
-    if worker_count := count_model_workers(inputs.trainer.model):
+    worker_count = count_model_workers(inputs.trainer.model)
+    if engine == "in-process":
+        training_bytes = TENSOR_COPY_COUNT * tensor_bytes
+        shared_bytes += IN_PROCESS_MEMORY_BYTES + NETWORK_BYTES_PER_PARAMETER * parameter_count
+        if worker_count:
+            shared_bytes += IN_PROCESS_WORKER_COUNT * call_in_worker(
+                partial(_measure_worker, inputs, recipe)
+            )
+    elif worker_count:
         shared_bytes += worker_count * call_in_worker(partial(_measure_worker, inputs, recipe))
         training_bytes = tensor_bytes
         if must_conserve_memory(satellite_count // host_count, parameter_count, has_workers=True):
@@ -166,7 +184,7 @@ def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: in
         training_bytes = (
             TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count
         )
-    return shared_bytes + satellite_count * (SATELLITE_MEMORY_BYTES + training_bytes)
+    return shared_bytes + satellite_count * (SATELLITE_MEMORY_BYTES[engine] + training_bytes)
 
 
 def _count_replicas(inputs: Inputs) -> int:

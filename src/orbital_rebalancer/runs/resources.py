@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.system_limits import is_stored_in_memory, list_memory_limits
 from orbital_rebalancer.planning.planner import Planner
@@ -80,12 +81,16 @@ def require_resources(required: Resources, available: AvailableResources) -> Non
         raise InputError(shortfall)
 
 
-def require_host_resources(inputs: Inputs, output_directory: Path, host_count: int) -> None:
+def require_host_resources(
+    inputs: Inputs, output_directory: Path, host_count: int, engine: Engine = "processes"
+) -> None:
     """Raise InputError unless this machine can hold one of host_count equal shares of the run."""
     available = measure_available_resources(output_directory)
 
     def estimate_share(workload: Workload) -> Resources:
-        memory_bytes = estimate_memory_bytes(inputs, workload, host_count) - BASE_MEMORY_BYTES
+        memory_bytes = (
+            estimate_memory_bytes(inputs, workload, host_count, engine) - BASE_MEMORY_BYTES
+        )
         return Resources(
             BASE_MEMORY_BYTES + memory_bytes // host_count, estimate_disk_share(workload)
         )
@@ -95,14 +100,16 @@ def require_host_resources(inputs: Inputs, output_directory: Path, host_count: i
         return BASE_DISK_BYTES + disk_bytes // host_count
 
     # A run that is far too large is refused without the time of a forecast.
-    min_memory_bytes = inputs.world.satellite_count * SATELLITE_MEMORY_BYTES // host_count
+    min_memory_bytes = inputs.world.satellite_count * SATELLITE_MEMORY_BYTES[engine] // host_count
     require_resources(Resources(min_memory_bytes, estimate_disk_share(Workload(0, 0))), available)
     if describe_shortfall(estimate_share(bound_workload(inputs)), available):
         with contextlib.suppress(InfeasibleError):  # The run reports it, with a summary.
             require_resources(estimate_share(forecast_workload(inputs)), available)
 
 
-def prepare_run(scenario: Scenario, output_directory: Path | None) -> Inputs:
+def prepare_run(
+    scenario: Scenario, output_directory: Path | None, engine: Engine = "processes"
+) -> Inputs:
     """Load the inputs. Raise InputError if the run cannot start in output_directory."""
     if output_directory is not None:
         require_empty_directory(output_directory)
@@ -110,9 +117,9 @@ def prepare_run(scenario: Scenario, output_directory: Path | None) -> Inputs:
     constellation = scenario.constellation
     if not (constellation.elements or constellation.contacts):  # Refuse before computing orbits.
         satellite_count = constellation.planes * constellation.satellites_per_plane
-        require_resources(Resources(satellite_count * SATELLITE_MEMORY_BYTES, 0), available)
+        require_resources(Resources(satellite_count * SATELLITE_MEMORY_BYTES[engine], 0), available)
     inputs = load_inputs(scenario)
-    require_host_resources(inputs, output_directory or Path.cwd(), 1)
+    require_host_resources(inputs, output_directory or Path.cwd(), 1, engine)
     # A bad policy or predictor is refused before the output directory is created.
     Planner(
         scenario,

@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.runs.estimates import (
     estimate_disk_bytes,
@@ -22,12 +23,15 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 
 
 @enter_stage("Trying the model and the policy")
-def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
+def validate_inputs(
+    inputs: Inputs, output_directory: Path, engine: Engine = "processes"
+) -> dict[str, Any]:
     """Try the model, policy and predictor, and return the run's size and resource estimate."""
     inputs = replace(inputs, scenario=apply_overrides(inputs.scenario, {"planner.pilot": False}))
     workload = forecast_workload(inputs)
     required = Resources(
-        estimate_memory_bytes(inputs, workload), estimate_disk_bytes(inputs, workload)
+        estimate_memory_bytes(inputs, workload, engine=engine),
+        estimate_disk_bytes(inputs, workload),
     )
     available = measure_available_resources(output_directory)
     return {
@@ -43,6 +47,6 @@ def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
         "available_memory_bytes": available.memory_bytes,
         "available_disk_bytes": available.disk_bytes,
         "shortfall": describe_shortfall(required, available)
-        or describe_limit_shortfall(inputs.world.satellite_count, 1),
+        or describe_limit_shortfall(inputs.world.satellite_count, 1, engine),
         "notices": inputs.notices,
     }
