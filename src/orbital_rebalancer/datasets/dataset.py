@@ -99,6 +99,8 @@ class Dataset:
     """The manifest and the row of each training image, until place_tiles has used them."""
     tile_images: IntArray | None = None
     """With a manifest, the training image of each tile id. Otherwise a tile is a random crop."""
+    tile_regions: IntArray | None = None
+    """The region index of each tile id. None if the manifest has no regions."""
     test_regions: NDArray[np.str_] | None = None
     """The region of each test tile, or "". None if the manifest has no regions."""
     manifest_columns: tuple[str, ...] = ()

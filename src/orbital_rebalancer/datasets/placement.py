@@ -9,6 +9,7 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.image_manifest import ImageManifest
+from orbital_rebalancer.datasets.regions import cluster_images
 from orbital_rebalancer.datasets.skew import (
     build_label_counts,
     divide_classes,
@@ -30,6 +31,8 @@ _RANDOM_PURPOSE = int.from_bytes(b"rows")
 def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dataset, IntArray]:
     """Return the data set, with tile_images if it has a manifest, and int64[satellite, class]."""
     if dataset.manifest_rows is None:
+        if scenario.data.plane_images == "clustered":
+            dataset = cluster_images(dataset, len(np.unique(world.plane_indices)))
         return dataset, build_label_counts(scenario, dataset.spec.class_names, world)
     (manifest, rows), labels = dataset.manifest_rows, dataset.training_labels
     class_count = dataset.spec.class_count
@@ -46,8 +49,16 @@ def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dat
         tile_images = np.lexsort((ranks, satellites, labels))
     require_storable_counts(counts, manifest.origin, scenario.data, world)
     fingerprint = xxh3_128_hexdigest(dataset.fingerprint.encode() + tile_images.tobytes())
+    tile_regions = None
+    if manifest.regions is not None:
+        names = [manifest.regions[row] for row in rows[tile_images].tolist()]
+        tile_regions = np.unique(names, return_inverse=True)[1]
     placed = dataclasses.replace(
-        dataset, fingerprint=fingerprint, tile_images=tile_images, manifest_rows=None
+        dataset,
+        fingerprint=fingerprint,
+        tile_images=tile_images,
+        tile_regions=tile_regions,
+        manifest_rows=None,
     )
     return placed, counts
 

@@ -147,7 +147,11 @@ def encode_dataset(dataset: Dataset) -> dict[str, EncodedFile]:
         "test tiles": dataset.test.tiles,
         "test labels": dataset.test.labels,
     }
-    optional_arrays = {"tile images": dataset.tile_images, "test regions": dataset.test_regions}
+    optional_arrays = {
+        "tile images": dataset.tile_images,
+        "tile regions": dataset.tile_regions,
+        "test regions": dataset.test_regions,
+    }
     arrays |= {role: array for role, array in optional_arrays.items() if array is not None}
     headers = {role: _get_header(array) for role, array in arrays.items()}
     stored = _StoredDataset(dataset.spec, headers, dataset.fingerprint, dataset.split_records)
@@ -176,6 +180,7 @@ def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
         held_out_ids=b"",
         image_ids=b"",
         tile_images=arrays.get("tile images"),
+        tile_regions=arrays.get("tile regions"),
         test_regions=arrays.get("test regions"),
     )
 

@@ -169,7 +169,7 @@ def list_unmeasured_settings(scenario: Scenario) -> list[str]:
     ]
     if training.algorithm not in ("auto", "fedavg", *load_coefficients()):
         names.append(f"training.algorithm = {training.algorithm!r}")
-    return names + ["data.plane_images"] * scenario.data.plane_images
+    return names + ["data.plane_images"] * bool(scenario.data.plane_images)
 
 
 def compute_default_error_model(scenario: Scenario, class_count: int) -> ErrorModel:

@@ -17,7 +17,8 @@ EUROSAT_FINGERPRINT = "446e2c44c797cd27df00262fa79559f2"
 
 def has_fitted_images(scenario: Scenario, dataset: Dataset) -> bool:
     """Return whether the default constants were fitted to these very images."""
-    return scenario.data.source == "synthetic" or dataset.fingerprint == EUROSAT_FINGERPRINT
+    is_eurosat = dataset.fingerprint.startswith(EUROSAT_FINGERPRINT)  # in any order
+    return is_eurosat or scenario.data.source == "synthetic"
 
 
 def list_job_differences(scenario: Scenario, dataset: Dataset) -> list[str]:

@@ -224,7 +224,8 @@ class DataSettings(Section, frozen=True):
         bool, describe_key("Never flip or rotate the images, since that could change their class.")
     ] = False
     plane_images: Annotated[
-        bool, describe_key("Give each orbital plane its own source images.")
+        bool | Literal["clustered"],
+        describe_key("Give each orbital plane its own source images, or its own similar ones."),
     ] = False
 
     @property
