@@ -1,5 +1,7 @@
 # Provisioning and the cache
 
+The cache of rendered tiles that this entry describes is gone: see tile-references.md.
+
 ## Problem
 A reference run starts from 12 million tiles, 9.3 GB. Comparisons use hundreds of seeds, at once, on
 disks as small as 32 GB. All timings are from a 32-core AMD EPYC virtual machine with ext4, shared

@@ -1,9 +1,13 @@
 """Damage to a segment of references destroys exactly their tiles, for the store and the checker."""
 
+import errno
+import os
+
 import numpy as np
 import pytest
 
 from orbital_rebalancer.base.ranges import merge_ranges
+from orbital_rebalancer.base.sectors import SECTOR_BYTES
 from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
 from orbital_rebalancer.records.references import build_references, compute_digests
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account
@@ -21,15 +25,13 @@ INITIAL_IDS = np.r_[0:20, 40:60]
 SEGMENT = REFERENCES[INITIAL_IDS].tobytes()
 
 
+def build_store(directory, records):
+    disk, render_tiles = DirectoryDisk(directory), records.__getitem__
+    return TileStore(disk, 0, RECORD_BYTE_COUNT, lambda event: None, render_tiles=render_tiles)
+
+
 def open_store(directory, must_verify=True, records=RECORDS):
-    store = TileStore(
-        DirectoryDisk(directory),
-        0,
-        RECORD_BYTE_COUNT,
-        lambda event: None,
-        False,
-        records.__getitem__,
-    )
+    store = build_store(directory, records)
     store.recover(INITIAL_RANGES, must_verify)
     return store
 
@@ -151,3 +153,36 @@ def test_an_unindexed_segment_of_references_yields_only_its_intact_tiles(tmp_pat
     begin_epoch(store, 2)
     assert (tmp_path / JOURNAL_NAME).exists()
     assert_intact_tiles(tmp_path, store, [(0, 10), (40, 60)])
+
+
+@pytest.mark.parametrize("sector", [0, 1, 2])
+def test_a_bad_sector_costs_only_the_tiles_of_its_references(tmp_path, monkeypatch, sector):
+    records = np.zeros((1300, RECORD_BYTE_COUNT), np.uint8)
+    tile_ids, preadv = np.arange(len(records)), os.preadv
+    get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
+    build_references(tile_ids, compute_digests(records[:, :-8])).tofile(
+        tmp_path / "segment-0.tiles"
+    )
+
+    def read_buffers(descriptor, buffers, position):
+        """As on Linux, a read is first short, and then fails."""
+        if position // SECTOR_BYTES == sector:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        limit = sector * SECTOR_BYTES - position if position < sector * SECTOR_BYTES else None
+        return preadv(descriptor, [buffers[0][:limit]], position)
+
+    monkeypatch.setattr(os, "preadv", read_buffers)
+    store, everything = build_store(tmp_path, records), [(0, len(records))]
+    store.recover(everything, must_verify=False)
+    assert store.read_tiles(everything) is None
+    pieces, evidence = verify_store(
+        DirectoryFiles(tmp_path),
+        everything,
+        [0, 1300],
+        RECORD_BYTE_COUNT,
+        None,
+        has_references=True,
+    )
+    expected = list_id_runs(tile_ids[tile_ids // 512 != sector])
+    assert store.held == [piece[:2] for piece in pieces] == expected
+    assert evidence.has_bad_tiles

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, RecordArray
 from orbital_rebalancer.records.log import Genesis
-from orbital_rebalancer.records.tiles import compute_splitmix64
+from orbital_rebalancer.records.tiles import MAX_MATMUL_BYTES, compute_splitmix64
 
 REFERENCE_BYTES = 8
 REFERENCE = np.dtype("<u8")
@@ -48,7 +48,8 @@ def get_digest_keys(pixel_byte_count: int) -> Digests:
 
 def compute_digests(pixels: ByteArray) -> Digests:
     """Return the digest of each row of pixels."""
-    digests: Digests = np.einsum("ij,j->i", pixels, get_digest_keys(pixels.shape[1]))
+    keys, is_small = get_digest_keys(pixels.shape[1]), pixels.size <= MAX_MATMUL_BYTES
+    digests: Digests = pixels @ keys if is_small else np.einsum("ij,j->i", pixels, keys)
     return digests
 
 

@@ -23,6 +23,8 @@ CHECKSUM_BYTES = 8
 _MAX_TILE_COUNT = 2**36
 """A corrupt record's checksum implies an id below this with a probability of 2**-28."""
 _BLOCK_BYTES = 1 << 16  # bounds the intermediate array
+MAX_MATMUL_BYTES = 1 << 13
+"""Above this size einsum is faster. Below it, the cost of its call dominates."""
 _MASK = 2**64 - 1
 _Words = TypeVar("_Words", int, RecordArray)
 
@@ -57,6 +59,9 @@ def compute_checksums(records: ByteArray, tile_ids: IntArray) -> RecordArray:
     words = records.view("<u8")
     id_key, word_keys = _get_keys(words.shape[1])
     checksums: RecordArray = (tile_ids + 1).astype(np.uint64) * id_key
+    if records.size <= MAX_MATMUL_BYTES:
+        checksums += ((words >> 29) ^ words) @ word_keys
+        return checksums
     block_row_count = max(1, _BLOCK_BYTES // records.shape[1])
     buffer = np.empty_like(words[:block_row_count])
     for start in range(0, len(records), block_row_count):
