@@ -26,6 +26,8 @@ What remains is about twice the decoder and the resampling alone.
 | The link simulation skips idle work, and measures a new link once. Its contacts are bit-identical. | 1.36 s to 0.75 s for 20,000 s of 207 satellites. None for 600 satellites (0.58 s and 0.63 s), where arithmetic dominates. |
 | The rollback rule reads the last 2 KiB of a journal first, and decodes from the end. | It had taken 0.35 s of `check`'s serial time. |
 | Names in a zip are split without `pathlib`, and the test for band files first searches all names at once. | The parent's CPU time fell from 2.1 s to 1.7 s. |
+| The normalization sums bytes exactly in blocks, without a float64 copy of each band. 3,000 random sets gave the same rounded values. | With the next row, from 1.85 s to 1.44 s in the parent. |
+| A command that has just decoded its data set maps the cached file and trims its heap, as a later command would. | The launcher forks with 50 MB of anonymous memory from that step, instead of 113 MB. |
 
 ## What was left alone
 - `check` takes 5.2 core-seconds, and its profile is flat: 0.8 s to decode and reread events, 0.5 s for the batteries, 0.4 s for the

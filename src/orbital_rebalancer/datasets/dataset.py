@@ -1,5 +1,6 @@
 """A decoded, resized and split image set, and its cache entry."""
 
+import math
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -20,6 +21,7 @@ from orbital_rebalancer.base.legacy_readers import (
     is_orientation_ignored,
     is_resuming,
 )
+from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.base.system_limits import list_address_space_limits, list_memory_limits
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
@@ -64,6 +66,7 @@ MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
 _MEAN_TOLERANCE = 0.0051  # pixel_mean is rounded to two decimals
+_EXACT_SUM_LENGTH = 256  # squares of bytes whose sum is exact in float32
 _CACHE_FILE = "dataset.msgpack"
 _DIGEST_BYTES = 16
 
@@ -159,7 +162,9 @@ def _load_cached_dataset(
         payload = _build_cache_record(data, manifest, initial_ranges)
         reserve_space(entry, len(payload))
         publish_file(path, (xxh3_128_digest(payload), payload))
-    return _decode_dataset(memoryview(payload), manifest)
+        del payload
+        trim_heap()
+        return _decode_dataset(np.memmap(path, mode="r").data[_DIGEST_BYTES:], manifest)
 
 
 def _open_manifest(data: DataSettings) -> AbstractContextManager[ImageManifest | None]:
@@ -291,10 +296,17 @@ def find_split_seeds(data: DataSettings, spec: TileSpec, seeds: Iterable[int]) -
 
 def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[float, ...]]:
     """Return each band's mean and one pooled standard deviation, which keeps color ratios."""
-    bands = np.unstack(images, axis=3)
-    means = tuple(round(float(band.mean()), 2) for band in bands)
-    deviation = float(np.sqrt(np.mean([band.var() for band in bands])))
-    return means, (max(1.0, round(deviation, 2)),) * len(bands)
+    rows, band_count = images.reshape(len(images), -1), images.shape[3]
+    sums = np.zeros((2, rows.shape[1]), np.int64)
+    for first in range(0, len(rows), _EXACT_SUM_LENGTH):
+        block = rows[first : first + _EXACT_SUM_LENGTH].astype(np.float32)
+        sums += np.array([block.sum(axis=0), np.einsum("ij,ij->j", block, block)], np.int64)
+    totals, squares = sums.reshape(2, -1, band_count).sum(axis=1).tolist()
+    count = images.size // band_count
+    means = tuple(round(total / count, 2) for total in totals)
+    scatter = count * sum(squares) - sum(total**2 for total in totals)
+    deviation = math.sqrt(scatter / (band_count * count**2))
+    return means, (max(1.0, round(deviation, 2)),) * band_count
 
 
 class _Source(NamedTuple):
