@@ -1,5 +1,7 @@
 """A stage computes the function and the gradient of its expansion, with fewer operations."""
 
+import dataclasses
+
 import msgspec
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.augmentation import crop_randomly
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.pytorch.model import TorchModel
@@ -30,6 +33,7 @@ SPEC = TileSpec(("a", "b", "c"), 16, 3, (120.0,) * 3, (70.0,) * 3)
 TILES = np.random.default_rng(0).integers(0, 256, (6, SPEC.pixel_byte_count), np.uint8)
 LABELS = np.arange(6) % 3
 SMALLER_STAGES = [Stage.TIED, Stage.DERIVATIVES]
+CROPS = (Stage.SMALL_CROP, Stage.LARGE_CROP)
 
 
 def build_module(*layers, channel_count=8):
@@ -64,7 +68,8 @@ def list_tied_names(model):
 def compute_gradient(model, parameters, observe=None):
     model.start_training(np.random.default_rng(0), len(LABELS))
     model.parameters[:] = parameters
-    return model.compute_gradient(TILES, LABELS, np.zeros(3, np.float32), None, observe).copy()
+    tiles = crop_randomly(SPEC, TILES, model.spec.tile_size, np.random.default_rng(0))
+    return model.compute_gradient(tiles, LABELS, np.zeros(3, np.float32), None, observe).copy()
 
 
 @pytest.mark.parametrize("stage", SMALLER_STAGES)
@@ -103,7 +108,7 @@ def test_only_trained_square_dense_convolutions_after_the_first_are_tied():
     assert list_tied_names(build_named_model("mlp")) == []
 
 
-@pytest.mark.parametrize("stage", SMALLER_STAGES)
+@pytest.mark.parametrize("stage", [*CROPS, *SMALLER_STAGES])
 def test_stage_is_charged_at_least_the_operations_that_pytorch_executes(stage):
     pooling_flops = {
         torch.ops.aten.avg_pool2d: lambda _, kernel, *__, out_shape, **___: (
@@ -159,8 +164,8 @@ def test_loaded_kernel_is_trained_whole():
 @pytest.mark.parametrize(
     ("name", "overrides", "expected"),
     [
-        ("patch_cnn", {"training.grow_kernels": True}, (Stage.TIED,)),
-        ("conv_net", {"training.grow_kernels": True}, (Stage.TIED, Stage.DERIVATIVES)),
+        ("patch_cnn", {"training.grow_kernels": True}, (*CROPS, Stage.TIED)),
+        ("conv_net", {"training.grow_kernels": True}, (*CROPS, Stage.TIED, Stage.DERIVATIVES)),
         ("mlp", {"training.grow_kernels": True}, ()),
         ("patch_cnn", {"training.grow_kernels": False}, ()),
         ("patch_cnn", {"training.algorithm": "shampoo"}, ()),
@@ -204,7 +209,7 @@ def test_algorithm_trains_through_the_releases_with_growing_tensors(name, algori
     model.frozen_weights = tuple(segment.read(initial) for segment in layout.frozen)
     recipe = build_recipe(algorithm, Scenario().training, settings)
     stages = list_stages(apply_overrides(Scenario(), {"training.grow_kernels": True}), layout)
-    state, client_state, sizes, parameters = {"parameters": initial}, {}, [], initial
+    state, client_state, sizes, parameters = {"parameters": initial}, {}, {}, initial
     for stage in stages:
         recipe = msgspec.structs.replace(recipe, stage=stage)
         for _ in range(3):
@@ -220,6 +225,44 @@ def test_algorithm_trains_through_the_releases_with_growing_tensors(name, algori
         tied = expand_parameters(
             layout, Stage.TIED, project_parameters(layout, Stage.TIED, parameters)
         )
-        assert np.allclose(tied, parameters, atol=1e-6) == (stage is Stage.TIED)
-        sizes.append((len(broadcast), update.value_count))
-    assert (np.diff(sizes, axis=0) > 0).all()
+        assert np.allclose(tied, parameters, atol=1e-6) == (stage.uncropped is Stage.TIED)
+        sizes[stage.uncropped] = len(broadcast), update.value_count
+    assert (np.diff(list(sizes.values()), axis=0) > 0).all()
+
+
+@pytest.mark.parametrize("name", ["patch_cnn", "conv_net"])
+@pytest.mark.parametrize(("stage", "size"), [(CROPS[0], 8), (CROPS[1], 12)])
+def test_crop_stage_is_the_tied_stage_of_smaller_tiles(name, stage, size):
+    cropped = build_named_model(name).get_stage_model(stage)
+    small_spec = msgspec.structs.replace(SPEC, tile_size=size)
+    expected = build_model(name, small_spec, 4).get_stage_model(Stage.TIED)
+    assert cropped.layout == dataclasses.replace(expected.layout, stage=stage)
+    parameters = expected.draw_parameters(np.random.default_rng(0))
+    gradients = (compute_gradient(model, parameters) for model in (cropped, expected))
+    np.testing.assert_array_equal(*gradients)
+
+
+def test_crops_are_squares_of_their_tiles_at_every_position():
+    image = SPEC.to_images(TILES[:1])[0]
+    crops = crop_randomly(SPEC, TILES[[0] * 400], 12, np.random.default_rng(0))
+    images = msgspec.structs.replace(SPEC, tile_size=12).to_images(crops)
+    expected = {image[top:, left:][:12, :12].tobytes() for top in range(5) for left in range(5)}
+    assert {crop.tobytes() for crop in images} == expected
+    assert np.array_equal(crop_randomly(SPEC, TILES, 16, np.random.default_rng(0)), TILES)
+
+
+@pytest.mark.parametrize(
+    ("layers", "expected"),
+    [
+        (lambda: [nn.Flatten(), nn.Linear(8 * 16 * 16, 3)], ()),
+        (lambda: [nn.AvgPool2d(10), nn.Flatten(), nn.Linear(8, 3)], (Stage.LARGE_CROP,)),
+    ],
+)
+def test_module_gets_only_the_crops_that_it_accepts(layers, expected):
+    def build_unpooled_module():
+        first, second = nn.Conv2d(3, 8, 1), nn.Conv2d(8, 8, 3, padding=1)
+        return nn.Sequential(first, second, *layers())
+
+    layout = TorchModel("test", build_unpooled_module, SPEC).layout
+    scenario = apply_overrides(Scenario(), {"training.grow_kernels": True})
+    assert tuple(stage for stage in list_stages(scenario, layout) if stage in CROPS) == expected

@@ -87,7 +87,7 @@ class ModelCheck:
             return  # The whitening round takes no step.
         mean = vector / (FIXED_POINT_SCALE * max(int(rows["sample_count"].sum()), 1))
         frozen_ranges = tensors.get(FROZEN_RANGES_NAME, np.empty((0, 2), np.int64))
-        if int(before.get("stage", [0])[0]) != recipe.stage:
+        if int(before.get("stage", [0])[0]) != recipe.stage.uncropped:
             return  # The step starts from a converted state. StepCheck follows its digests.
         if before and after and not _is_momentum_step(recipe, before, after, mean, frozen_ranges):
             self._findings.add_violation(

@@ -9,7 +9,7 @@ from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.history import ModelEncoded
 from orbital_rebalancer.records.log import RoundSpec
 from orbital_rebalancer.records.recipe import Stage
-from orbital_rebalancer.records.work import Kernel, ModelShape
+from orbital_rebalancer.records.work import MIN_AREA_RATIO, Kernel, ModelShape
 
 
 def check_stages(log: LogReplay, history: History, findings: Findings) -> None:
@@ -21,15 +21,15 @@ def check_stages(log: LogReplay, history: History, findings: Findings) -> None:
     element_counts = {
         event.data_hash: event.element_count for event in history.list_events(ModelEncoded)
     }
-    shapes, whole_flops = set[ModelShape](), set[float]()
+    shapes, whole_flops = dict[float, ModelShape](), set[float]()
     for epoch in log.epochs:
         spec, stage = epoch.spec, epoch.plans[0].schedule.get_recipe().stage
         if spec is None or (work := spec.trainer_work) is None:
             continue
         whole_flops.add(work.whole_pass_flops)
-        shapes.update([work.whole_model] if work.whole_model else [])
         error = _describe_wrong_stage(spec, stage, element_counts.get(spec.broadcast_hash))
-        if len(shapes) > 1 or len(whole_flops) > 1:
+        shape = work.whole_model
+        if len(whole_flops) > 1 or (shape and shapes.setdefault(stage.side_share, shape) != shape):
             error = "the whole model's operations differ from those of an earlier round"
         if error:
             findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
@@ -42,12 +42,17 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
         return f"the recorded operations are not those of the stage {stage.name}"
     if model is None:
         return ""
-    flops, value_count = model.sample_flops, model.trained_count
+    flops, value_count = model.crop_flops, model.trained_count
+    min_share = 1 if stage.side_share == 1 else MIN_AREA_RATIO * stage.side_share**2
+    if not min_share * model.sample_flops <= flops <= model.sample_flops:
+        return (
+            f"a sample of {stage.name} cannot have {flops:g} of {model.sample_flops:g} operations"
+        )
     for kernel in model.kernels:
         tap_count, channel_pair_count = kernel.size**2, kernel.input_count * kernel.output_count
         if stage is Stage.DERIVATIVES and tap_count == 4:
             continue
-        filter_count = 1 if stage is Stage.TIED else 3
+        filter_count = 3 if stage is Stage.DERIVATIVES else 1
         omitted_count = (tap_count - filter_count) * channel_pair_count
         value_count -= omitted_count
         flops += 2 * _count_filter_flops(kernel, stage) - 6 * omitted_count * kernel.position_count

@@ -16,6 +16,18 @@ class Stage(IntEnum):
     WHOLE = 0
     TIED = 1  # a kernel is the binomial filter times a matrix over the channels
     DERIVATIVES = 2  # a kernel above 2 x 2 also has that filter's two derivatives
+    SMALL_CROP = 3  # TIED, on a random crop of each sample
+    LARGE_CROP = 4
+
+    @property
+    def side_share(self) -> float:
+        """The share of a tile's side that a sample has, before it is rounded up."""
+        return {Stage.SMALL_CROP: 0.5, Stage.LARGE_CROP: 0.75}.get(self, 1.0)
+
+    @property
+    def uncropped(self) -> "Stage":
+        """The stage with the same parameters and whole tiles."""
+        return Stage.TIED if self.side_share < 1 else self
 
 
 class Recipe(

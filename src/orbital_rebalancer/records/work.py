@@ -4,6 +4,8 @@ import msgspec
 
 CODEC_FLOPS = 8
 """Operations to round and pack one value, or to unpack and scale it."""
+MIN_AREA_RATIO = 0.5
+"""A crop's share of a sample's operations is at least this ratio to its share of the area."""
 
 
 class Kernel(msgspec.Struct, frozen=True, array_like=True):
@@ -20,10 +22,12 @@ class Kernel(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ModelShape(msgspec.Struct, frozen=True, array_like=True):
-    """What the operations and sizes of every stage follow from."""
+    """What the operations and sizes of a stage follow from."""
 
     sample_flops: float
     """Of one sample of plain SGD on the whole model."""
+    crop_flops: float
+    """The same on the round's crop, to which the kernels' shapes refer too."""
     trained_count: int
     """The elements of the whole model's flat vector that are not frozen."""
     kernels: tuple[Kernel, ...]

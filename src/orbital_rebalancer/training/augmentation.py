@@ -1,7 +1,8 @@
-"""Random flips, rotations and shifts, which make a repeated tile a new sample."""
+"""Random flips, rotations, shifts and crops, which make a repeated tile a new sample."""
 
 from functools import cache
 
+import msgspec
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
@@ -35,3 +36,25 @@ def shift_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) -
     windows = sliding_window_view(padded, (3, 3), (1, 2))
     rows, columns = rng.integers(3, size=(2, len(tiles)))
     return spec.from_images(windows[np.arange(len(tiles)), ..., rows, columns])
+
+
+@cache
+def _get_crop_offsets(spec: TileSpec, size: int) -> tuple[IntArray, IntArray, IntArray]:
+    """Return each pixel's index in a tile by [row, column], and a crop's rows and columns."""
+    one_band = msgspec.structs.replace(spec, band_count=1)
+    indices = one_band.to_images(np.arange(spec.tile_size**2)[None])[0, :, :, 0]
+    crop = msgspec.structs.replace(one_band, tile_size=size)
+    order = crop.to_images(np.arange(size**2)[None]).ravel().argsort()
+    return indices, order // size, order % size
+
+
+def crop_randomly(
+    spec: TileSpec, tiles: ByteArray, size: int, rng: np.random.Generator
+) -> ByteArray:
+    """Return a square of each of tiles at a random position, as a tile of that size."""
+    indices, rows, columns = _get_crop_offsets(spec, size)
+    tops, lefts = ((spec.tile_size - size + 1) * rng.random((2, len(tiles), 1))).astype(np.int64)
+    chosen = indices[tops + rows, lefts + columns]
+    chosen += spec.tile_size**2 * np.arange(len(tiles))[:, None]
+    pixels = tiles.reshape(-1, spec.band_count).take(chosen, axis=0)
+    return np.asarray(pixels.reshape(len(tiles), -1))

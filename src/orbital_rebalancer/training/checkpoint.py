@@ -18,7 +18,7 @@ def encode_checkpoint(layout: ParameterLayout, parameters: Float32Array, bits: i
 
 def find_checkpoint_stage(layout: ParameterLayout, byte_count: int, bits: int) -> Stage:
     """Return the stage of a checkpoint of layout. Stages of equal size have equal layouts."""
-    for stage in Stage:
+    for stage in dict.fromkeys(stage.uncropped for stage in Stage):
         if GridCodec(get_stage_layout(layout, stage), bits).byte_count == byte_count:
             return stage
     raise ValueError(f"no stage of the model has a checkpoint of {byte_count} bytes")

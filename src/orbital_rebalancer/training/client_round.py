@@ -14,7 +14,7 @@ from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
-from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
+from orbital_rebalancer.training.augmentation import crop_randomly, orient_randomly, shift_randomly
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
 from orbital_rebalancer.training.components import decode_broadcast, get_components
 from orbital_rebalancer.training.corruption import flip_bit, remove_outlier
@@ -73,7 +73,8 @@ class ClientRound:
 
     def __init__(self, model: Model, recipe: Recipe, broadcast: ByteArray) -> None:
         self._model, self._recipe = model.get_stage_model(recipe.stage), recipe
-        self._state_prefix = recipe.algorithm + (f"@{recipe.stage.name}" if recipe.stage else "")
+        self._tile_spec, stage = model.spec, recipe.stage.uncropped
+        self._state_prefix = recipe.algorithm + (f"@{stage.name}" if stage else "")
         """An algorithm's state fits only the stage that it was computed in."""
         self._components = get_components(model.layout, recipe)
         self._received = decode_broadcast(model, recipe, broadcast)
@@ -146,7 +147,9 @@ class ClientRound:
     def _augment_tiles(self, inputs: ClientInput) -> _Sample:
         tiles, labels, rng, _, flip_seed = inputs
         if self._recipe.shifts:
-            tiles = shift_randomly(self._model.spec, tiles, rng)
+            tiles = shift_randomly(self._tile_spec, tiles, rng)
+        if (crop_size := self._model.spec.tile_size) < self._tile_spec.tile_size:
+            tiles = crop_randomly(self._tile_spec, tiles, crop_size, rng)
         if self._recipe.augments:
             tiles = orient_randomly(self._model.spec, tiles, rng)
         return _Sample(tiles, labels, rng, flip_seed, *self._get_balance(labels))

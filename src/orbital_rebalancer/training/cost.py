@@ -65,7 +65,7 @@ def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
         tile_flops=(sample_tile_flops, round_tile_flops),
         parameter_flops=(sample_flops, round_flops + moment_flops),
         decoded_value_count=vector_count * broadcast_codec.model_codec.value_count,
-        whole_model=None if recipe.stage is Stage.WHOLE else describe_model(layout),
+        whole_model=None if recipe.stage is Stage.WHOLE else describe_model(layout, recipe.stage),
     )
 
 

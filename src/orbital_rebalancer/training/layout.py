@@ -98,6 +98,16 @@ class Matrix:
 
 
 @dataclass(frozen=True)
+class Crop:
+    """The fields of the whole model's ParameterLayout that differ for the samples of stage."""
+
+    stage: Stage
+    sample_flops: float
+    forward_share: float
+    matrices: tuple[Matrix, ...]
+
+
+@dataclass(frozen=True)
 class ParameterLayout:
     """Elements of the flat vector that are in no matrix, vector or buffer are frozen."""
 
@@ -121,6 +131,8 @@ class ParameterLayout:
     """The matrices that the factory does not draw from the seed. Whitening keeps them."""
     detached_offsets: tuple[int, ...] = ()
     """Of the tensors outside the traced autograd graph. They decay only if they get a gradient."""
+    crops: tuple[Crop, ...] = ()
+    """The crops that the model accepts in place of a tile."""
     stage: Stage = Stage.WHOLE
     omitted_count: int = 0
     """How much longer the whole model's flat vector is."""

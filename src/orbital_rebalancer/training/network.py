@@ -29,7 +29,7 @@ from orbital_rebalancer.training.model import (
     count_parameters,
     split_tensors,
 )
-from orbital_rebalancer.training.stages import get_stage_layout
+from orbital_rebalancer.training.stages import add_crops, crop_spec, get_stage_layout
 from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 FEATURE_COUNT = 64
@@ -91,15 +91,11 @@ class Network:
         stage: Stage = Stage.WHOLE,
         member_count: int = 1,
     ) -> None:
-        self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
-        layout = _build_layout(
-            encoder_type.get_layer_sizes(spec)
-            | {
-                "hidden": LayerSize(FEATURE_COUNT, HIDDEN_COUNT),
-                "output": LayerSize(HIDDEN_COUNT, spec.class_count),
-            }
-        )
-        self.layout = get_stage_layout(layout, stage)
+        """spec is that of whole tiles. self.spec is that of the samples of stage."""
+        self._encoder_type, self._tile_spec, self._batch_size = encoder_type, spec, batch_size
+        self.spec = crop_spec(spec, stage)
+        build_layout = partial(_build_layout, encoder_type)
+        self.layout = get_stage_layout(add_crops(build_layout(spec), spec, build_layout), stage)
         self._stage_models: dict[Stage, Network] = {}
         self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
@@ -122,7 +118,7 @@ class Network:
         return self._stage_models[stage]
 
     def _build_network(self, stage: Stage) -> "Network":
-        return Network(self._encoder_type, self.spec, self._batch_size, stage)
+        return Network(self._encoder_type, self._tile_spec, self._batch_size, stage)
 
     def _get_capacity(self, batch_size: int) -> int:
         return max(1, min(batch_size, MAX_PIXELS_PER_PASS // self.spec.tile_size**2))
@@ -257,7 +253,7 @@ class Network:
     def _get_group_network(self, capacity: int) -> "Network":
         if capacity not in self._group_networks:
             stage, member_count = self.layout.stage, self.count_members(capacity)
-            network = Network(self._encoder_type, self.spec, capacity, stage, member_count)
+            network = Network(self._encoder_type, self._tile_spec, capacity, stage, member_count)
             self._group_networks[capacity] = network
         return self._group_networks[capacity]
 
@@ -343,7 +339,11 @@ class Network:
         return MemberGradients(self._gradient, mean_losses, errors)
 
 
-def _build_layout(sizes: dict[str, LayerSize]) -> ParameterLayout:
+def _build_layout(encoder_type: type[Encoder], spec: TileSpec) -> ParameterLayout:
+    sizes = encoder_type.get_layer_sizes(spec) | {
+        "hidden": LayerSize(FEATURE_COUNT, HIDDEN_COUNT),
+        "output": LayerSize(HIDDEN_COUNT, spec.class_count),
+    }
     matrices: list[Matrix] = []
     offset = flops = 0
     for name, (input_count, output_count, row_count, kernel) in sizes.items():

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
@@ -33,6 +34,7 @@ from orbital_rebalancer.training.server_state import (
     get_published_parameters,
     initialize_state,
 )
+from orbital_rebalancer.training.stages import list_stages
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
@@ -88,9 +90,14 @@ def _run_stages(
     indices = np.random.default_rng(0).integers(len(labels), size=sum(SAMPLE_COUNTS))
     tiles, labels = tiles[indices], labels[indices]
     parameters = trainer.initialize(scenario.seed)
-    for recipe in list_recipes(scenario, trainer.model.layout):
+    recipes = list_recipes(scenario, trainer.model.layout)
+    for recipe in recipes:
         with _explain_failure(name, f"a trial round of the algorithm {recipe.algorithm!r}"):
             parameters = _run_round(trainer, scenario, recipe, tiles, labels)
+    for stage in list_stages(scenario, trainer.model.layout)[:-1]:
+        step = f"a trial round of the stage {stage.name.lower()} (training.grow_kernels)"
+        with _explain_failure(name, step):
+            _run_round(trainer, scenario, replace(recipes[0], stage=stage), tiles, labels)
     with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "model.safetensors"
         save_model(path, trainer.export_tensors(parameters), name, spec)
@@ -115,7 +122,10 @@ def warm_up_training(scenario: Scenario, trainer: Trainer, dataset: Dataset, wor
     state = initialize_state(trainer.initialize(scenario.seed))
     indices = np.arange(sum(SAMPLE_COUNTS)) % len(dataset.validation.labels)
     tiles, labels = dataset.validation.tiles[indices], dataset.validation.labels[indices]
-    for recipe in WARM_UP_COUNT * [*list_recipes(scenario, trainer.model.layout, world)]:
+    recipes = list_recipes(scenario, trainer.model.layout, world)
+    stages = list_stages(scenario, trainer.model.layout)[:-1]
+    recipes += [replace(recipes[0], stage=stage) for stage in stages]
+    for recipe in WARM_UP_COUNT * recipes:
         with suppress(DivergenceError):
             _compute_update_sum(trainer, state, recipe, tiles, labels)
 

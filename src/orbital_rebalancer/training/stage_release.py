@@ -28,6 +28,9 @@ MAX_LOG_DISTANCE = 1.7
 """A stage that takes no time is kept if its tangent reaches the target within this log ratio."""
 MAX_TIME_RATIO = 0.9
 """A stage that needs this share of the next one's time is released at once."""
+MAX_CROP_TRAINING = {Stage.SMALL_CROP: 12.0, Stage.LARGE_CROP: 24.0}
+FULL_CROP_SAVING = 0.17
+"""A crop ends after that much of the job's training, or sooner if it saves less than this."""
 
 _WEIGHT_RECIPE = Recipe(critical_sample_count=CRITICAL_SAMPLE_COUNT)
 
@@ -97,6 +100,8 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
             return False
         if (saving := 1 - self.time_s / self.next_time_s / MAX_TIME_RATIO) <= 0:
             return True
+        if max_training := MAX_CROP_TRAINING.get(self.stage):
+            return self.training >= max_training * min(saving / FULL_CROP_SAVING, 1)
         min_training = max(MIN_TRAINING, MIN_TRAINING_RATIO * self.start_training)
         if self.evaluated_training - self.start_training < min_training:
             return False

@@ -2,23 +2,27 @@
 
 In a stage, a convolution's kernel is a sum of fixed filters, each times a matrix over the channels.
 The stage's flat vector holds those matrices in place of the kernel, and everything else unchanged
-and in the same order. journal/growing-kernels.md has the measurements.
+and in the same order. The first stages also train on crops of the tiles.
+journal/growing-kernels.md has the measurements.
 
 A stage is defined by its layout, a Model that executes it, and its conversions in this file. The
 codecs, algorithms and charges only see the layout.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, lru_cache
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
-from orbital_rebalancer.records.work import Kernel, ModelShape
+from orbital_rebalancer.records.work import MIN_AREA_RATIO, Kernel, ModelShape
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.layout import Crop, Matrix, ParameterLayout
 from orbital_rebalancer.training.server_state import (
     ServerState,
     build_scalars,
@@ -29,6 +33,8 @@ from orbital_rebalancer.training.server_state import (
 IS_ON_BY_DEFAULT = False
 MAX_COST_RATIO = 0.8
 """A stage is skipped if its sample costs more than this share of the next stage's."""
+CROP_STAGES = (Stage.SMALL_CROP, Stage.LARGE_CROP)
+MIN_CROPPED_TILE_SIZE = 16
 MODEL_VECTOR_NAMES = ("parameters", "average", "recovery/best_parameters")
 """The tensors of a ServerState that are models."""
 
@@ -39,25 +45,83 @@ def list_stages(scenario: Scenario, layout: ParameterLayout) -> tuple[Stage, ...
     setting = scenario.training.grow_kernels
     is_on = IS_ON_BY_DEFAULT and not scenario.training.get_named_algorithm()
     if (is_on if setting == "auto" else setting) and not layout.is_pretrained:
-        for stage in (Stage.DERIVATIVES, Stage.TIED):
+        crop_stages = [crop.stage for crop in layout.crops]
+        for stage in (Stage.DERIVATIVES, Stage.TIED, *reversed(crop_stages)):
+            if stage in crop_stages and Stage.TIED not in stages:
+                break
             flops = (get_stage_layout(layout, item).sample_flops for item in (stage, stages[0]))
             if next(flops) <= MAX_COST_RATIO * next(flops):
                 stages.insert(0, stage)
     return tuple(stages)
 
 
-def describe_model(layout: ParameterLayout) -> ModelShape:
-    """Return what the checker needs to count the operations and values of each stage."""
-    trained_count = layout.size - sum(segment.size for segment in layout.frozen)
-    kernels = tuple(matrix.kernel for matrix in layout.matrices if matrix.kernel)
-    return ModelShape(float(layout.sample_flops), trained_count, kernels)
+def crop_spec(spec: TileSpec, stage: Stage) -> TileSpec:
+    """Return the spec of the samples of stage."""
+    tile_size = 4 * math.ceil(stage.side_share * spec.tile_size / 4)
+    return msgspec.structs.replace(spec, tile_size=tile_size)
+
+
+def add_crops(
+    layout: ParameterLayout,
+    spec: TileSpec,
+    trace_layout: Callable[[TileSpec], ParameterLayout | None],
+) -> ParameterLayout:
+    """Add each crop on which trace_layout finds the same layers. Only Kernels gain from crops."""
+    if spec.tile_size < MIN_CROPPED_TILE_SIZE or not any(item.kernel for item in layout.matrices):
+        return layout
+    crops = []
+    for stage in CROP_STAGES:
+        cropped = trace_layout(crop_spec(spec, stage))
+        if cropped is None or len(cropped.matrices) != len(layout.matrices):
+            continue
+        # Far fewer operations than the area's share mean that borders consume the crop.
+        is_usable = (
+            cropped.sample_flops >= MIN_AREA_RATIO * stage.side_share**2 * layout.sample_flops
+        )
+        matrices = []
+        for whole, matrix in zip(layout.matrices, cropped.matrices, strict=True):
+            matrices.append(matrix if whole.kernel else replace(matrix, kernel=None))
+            is_usable &= _describe_layer(matrices[-1]) == _describe_layer(whole)
+        if is_usable:
+            crops.append(Crop(stage, cropped.sample_flops, cropped.forward_share, tuple(matrices)))
+    return replace(layout, crops=tuple(crops))
+
+
+def _describe_layer(matrix: Matrix) -> tuple[object, ...]:
+    """Return what does not depend on the size of a sample."""
+    return matrix.name, matrix.shape, matrix.rows_per_tile > 0, matrix.kernel is None
+
+
+def _select_crop(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
+    """Return the layout of the whole model on the samples of stage."""
+    if stage not in CROP_STAGES:
+        return replace(layout, crops=())
+    (crop,) = (crop for crop in layout.crops if crop.stage is stage)
+    return replace(
+        layout,
+        sample_flops=crop.sample_flops,
+        forward_share=crop.forward_share,
+        matrices=crop.matrices,
+        crops=(),
+    )
+
+
+def describe_model(layout: ParameterLayout, stage: Stage) -> ModelShape:
+    """Return what the checker needs to count the operations and values of stage."""
+    cropped = _select_crop(layout, stage)
+    return ModelShape(
+        float(layout.sample_flops),
+        float(cropped.sample_flops),
+        layout.size - sum(segment.size for segment in layout.frozen),
+        tuple(matrix.kernel for matrix in cropped.matrices if matrix.kernel),
+    )
 
 
 def count_filters(kernel: Kernel | None, stage: Stage) -> int:
     """Return the number of fixed filters of kernel in stage, or 0 if all its taps are free."""
     if kernel is None or stage is Stage.WHOLE:
         return 0
-    return 1 if stage is Stage.TIED else 3 * (kernel.size > 2)
+    return 1 if stage.uncropped is Stage.TIED else 3 * (kernel.size > 2)
 
 
 def _count_filter_flops(kernel: Kernel, filter_count: int) -> int:
@@ -82,6 +146,7 @@ def get_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
 def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
     if layout.stage is not Stage.WHOLE:
         raise ValueError(f"expected the whole model's layout, got that of {layout.stage.name}")
+    layout = _select_crop(layout, stage)
     input_counts, saved_flops, saved_forward_flops = {}, 0, 0
     for matrix in layout.matrices:
         if (kernel := matrix.kernel) and (filter_count := count_filters(kernel, stage)):
@@ -204,7 +269,7 @@ def get_state_stage(state: ServerState) -> Stage:
 
 def label_state(state: ServerState, stage: Stage) -> ServerState:
     """Return state with the scalar that get_state_stage reads. The whole model needs none."""
-    return state if stage is Stage.WHOLE else state | build_scalars(stage=stage)
+    return state if stage is Stage.WHOLE else state | build_scalars(stage=stage.uncropped)
 
 
 def expand_published_parameters(layout: ParameterLayout, state: ServerState) -> Float32Array:
@@ -214,7 +279,7 @@ def expand_published_parameters(layout: ParameterLayout, state: ServerState) -> 
 
 def convert_state(layout: ParameterLayout, state: ServerState, stage: Stage) -> ServerState:
     """Return state in stage. The models and schedules continue, and the optimizers restart."""
-    if (source := get_state_stage(state)) is stage:
+    if (source := get_state_stage(state)) is stage.uncropped:
         return state
     converted: ServerState = {}
     for name, tensor in state.items():

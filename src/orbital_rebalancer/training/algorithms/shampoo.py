@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.training.algorithms.factors import (
     INPUT_AXIS,
     OUTPUT_AXIS,
@@ -164,8 +165,12 @@ class ServerShampoo(ServerOptimizer):
         return np.minimum(norms / _compute_rms(norms), 1) if norms.any() else None
 
     def _get_refresh_rounds(self, block: Block) -> int:
-        """A small block costs little, so it is decomposed in every round."""
-        return self.recipe.refresh_rounds if 2 * block.size > self.recipe.max_factor_size else 1
+        """A small block costs little, so it is decomposed in every round.
+
+        A smaller stage has cheaper rounds and no large blocks, so fewer blocks count as small.
+        """
+        size = block.size * (2 if self.layout.stage is Stage.WHOLE else 8)
+        return self.recipe.refresh_rounds if size > self.recipe.max_factor_size else 1
 
     def _compute_step_rms(self, task: ServerTask, matrix: Matrix) -> float:
         scale = 1 / math.sqrt(matrix.input_count)

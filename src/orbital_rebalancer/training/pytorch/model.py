@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -18,6 +18,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.training.deep_recipes import is_very_deep
+from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
     ClassTensor,
@@ -60,6 +61,7 @@ from orbital_rebalancer.training.pytorch.probing import (
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
 from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel, verify_kernels
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
+from orbital_rebalancer.training.stages import add_crops
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3
@@ -163,11 +165,23 @@ class TorchModel:
         self._stage_models: dict[Stage, Model] = {Stage.WHOLE: self}
         with preserve_generators(self._generators):
             verify_kernels(self, self._module, images)
+            self.layout = add_crops(self.layout, spec, partial(self._trace_crop, images))
         self._bind_tensors()
         self._monitor = None
         if is_import_path(model_name) and not (is_legacy or is_resuming()):
             buffers = [values[name] for name in self._buffer_names]
             self._monitor = DeterminismMonitor(model_name, self._module, self._generators, buffers)
+
+    def _trace_crop(self, images: torch.Tensor, spec: TileSpec) -> ParameterLayout | None:
+        """Return None if the module fails on crops of images, as one without pooling does."""
+        module, crops = self._module, images[..., : spec.tile_size, : spec.tile_size].contiguous()
+        with preserve_state(module), suppress(Exception):
+            layout, _ = trace_layout(module, self._select_tensors(module), crops)
+            checks.check_logits(module, crops, spec.class_count)
+            self._statistics.prepare_step(0, tile_count=1)
+            checks.check_logits(module, crops[:1], spec.class_count)
+            return layout
+        return None
 
     def get_stage_model(self, stage: Stage) -> Model:
         if stage not in self._stage_models:

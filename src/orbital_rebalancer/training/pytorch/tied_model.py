@@ -28,6 +28,7 @@ from orbital_rebalancer.training.pytorch.probing import (
 )
 from orbital_rebalancer.training.stages import (
     count_filters,
+    crop_spec,
     expand_parameters,
     get_stage_layout,
     list_shared_ranges,
@@ -141,7 +142,7 @@ class TiedTorchModel:
     """A stage of a TorchModel. Its calls overwrite the whole model's parameters."""
 
     def __init__(self, whole: "TorchModel", stage: Stage) -> None:
-        self._whole, self.spec = whole, whole.spec
+        self._whole, self.spec = whole, crop_spec(whole.spec, stage)
         self.layout = get_stage_layout(whole.layout, stage)
         self.weight_signatures, self.frozen_weights = whole.weight_signatures, whole.frozen_weights
         self.loss, self.errors = whole.loss, whole.errors
@@ -157,15 +158,15 @@ class TiedTorchModel:
 
     @contextmanager
     def _enter_stage(self) -> Iterator[None]:
-        whole, layers = self._whole, self._whole.observed_layers
+        whole, saved = self._whole, (self._whole.spec, self._whole.observed_layers)
         for span, whole_span in self._ranges:
             whole.parameters[whole_span] = self.parameters[span]
-        whole.observed_layers = self._observed_layers
+        whole.spec, whole.observed_layers = self.spec, self._observed_layers
         try:
             with substitute_convolutions(self._convolutions.values()):
                 yield
         finally:
-            whole.observed_layers = layers
+            whole.spec, whole.observed_layers = saved
         for buffer, whole_buffer in zip(self.layout.buffers, whole.layout.buffers, strict=True):
             buffer.write(self.parameters, whole_buffer.read(whole.parameters))
 
