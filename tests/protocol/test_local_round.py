@@ -10,7 +10,7 @@ from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.local_round import train_round
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.scenario.schema import TrainingSettings
-from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
+from orbital_rebalancer.storage.client_state import ClientStateLog
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.training.recipes import build_recipe
 from orbital_rebalancer.training.round import build_broadcast, compute_update
@@ -37,13 +37,13 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
                 case effects.GetHeldRanges():
                     result = [(0, 15_000)]
                 case effects.LoadClientState():
-                    result = load_client_state(disk, effect.model_version)
+                    result = ClientStateLog(disk).load_state(effect.model_version)
                 case effects.ReadTiles():
                     tiles = TILES[list_tile_ids(effect.ranges)]
                     result = np.pad(tiles, ((0, 0), (0, CHECKSUM_BYTES)))
                 case effects.Train():
                     result = effect.step.compute_result(effect.compute_update)
-                    save_client_state(disk, version, result.client_state)
+                    ClientStateLog(disk).save_state(version, result.client_state)
     except StopIteration as stop:
         contribution = stop.value
     tile_ids = list_tile_ids(contribution.ranges)

@@ -9,6 +9,7 @@ import pytest
 
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME, GaugeFile
+from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES, AccountCopy
 
 
 @pytest.fixture
@@ -23,9 +24,9 @@ def read_durable_gauge(tmp_path, tmp_path_factory, monkeypatch):
         else:
             (durable_directory / path.name).write_bytes(path.read_bytes())
 
-    def read_gauge(satellite):
+    def read_gauge(satellite, read_slot=GaugeFile.read_gauge):
         has_name = GAUGE_FILE_NAME in durable_names
-        return GaugeFile(durable_directory, satellite, 1).read_gauge() if has_name else None
+        return read_slot(GaugeFile(durable_directory, satellite, 1)) if has_name else None
 
     monkeypatch.setattr(os, "fsync", sync_descriptor)
     monkeypatch.setattr(os, "fdatasync", sync_descriptor)
@@ -51,3 +52,14 @@ def test_debit_is_synced_again_after_an_incomplete_write(
             gauge_file.write_gauge(gauge)
     (GaugeFile(tmp_path, 0, 1) if is_restarted else gauge_file).write_gauge(gauge)
     assert read_durable_gauge(0) == gauge
+
+
+def test_account_copy_is_durable_with_its_gauge(tmp_path, read_durable_gauge):
+    gauge_file, gauge = GaugeFile(tmp_path, 3, 1), Gauge(10.0, 59.0)
+    for stop in 100, 200:  # An account can change while its gauge stays the same.
+        copy = AccountCopy(50, stop, bytes([stop]) * MAX_ACCOUNT_COPY_BYTES)
+        gauge_file.write_gauge(gauge, copy)
+        assert read_durable_gauge(3, GaugeFile.read_account_copy) == copy
+    gauge_file.write_gauge(gauge)
+    assert read_durable_gauge(3, GaugeFile.read_account_copy) is None
+    assert (tmp_path / GAUGE_FILE_NAME).stat().st_size == 4 * 512  # no slot crosses a sector

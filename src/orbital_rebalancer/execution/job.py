@@ -1,12 +1,11 @@
 """Everything that the processes of a run share, and the configuration of each."""
 
+import struct
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from pathlib import Path
-
-import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -44,6 +43,7 @@ from orbital_rebalancer.training.export import encode_model
 from orbital_rebalancer.training.trainer import Trainer
 
 _TIME_TOLERANCE_S = 1e-6
+_CONTACT_ROW = struct.Struct("<2i4d")
 
 
 @dataclass(frozen=True)
@@ -100,7 +100,7 @@ class Job:
     def build_initial_gauge(self, satellite: int) -> Gauge:
         return Gauge(0.0, float(self.world.energy.initial_wh[satellite]))
 
-    @property
+    @cached_property
     def has_faults(self) -> bool:
         return bool(self.faults) or self.scenario.faults.has_seeded_faults
 
@@ -159,7 +159,7 @@ class Job:
             row = read_contact(hop.contact)
             if len(row) != CONTACT.itemsize:
                 return False
-            source, target, start_s, end_s, rate_bps, _ = np.frombuffer(row, CONTACT).item()
+            source, target, start_s, end_s, rate_bps, _ = _CONTACT_ROW.unpack(row)
             return bool(
                 (source, target) == (hop.source, hop.target)
                 and start_s - _TIME_TOLERANCE_S <= hop.start_s

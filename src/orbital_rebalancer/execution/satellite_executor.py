@@ -33,7 +33,8 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent, UpdateCorrupted
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import NamedTensors
-from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
+from orbital_rebalancer.storage.client_state import ClientStateLog
+from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.client_round import ClientResult
@@ -62,8 +63,8 @@ class SatelliteEnvironment(Environment, Protocol):
     def read_gauge(self) -> Gauge | None:
         """Return what write_gauge was last given. Faults of the satellite's disk spare it."""
 
-    def write_gauge(self, gauge: Gauge) -> None:
-        """Store gauge outside the satellite's directory."""
+    def write_gauge(self, gauge: Gauge, account_copy: AccountCopy | None) -> None:
+        """Durably store both outside the satellite's directory."""
 
     def build_leader_config(self) -> LeaderConfig:
         """Return the configuration with which the satellite relays parcels, stands by and leads."""
@@ -135,6 +136,7 @@ class SatelliteExecutor:
     ) -> None:
         self.machine = machine
         self._store = store
+        self._client_states = ClientStateLog(store.disk, store.record_damage)
         self._environment = environment
         self._satellite = satellite
         self._satellite_count = satellite_count
@@ -200,7 +202,7 @@ class SatelliteExecutor:
             event = UpdateCorrupted(self._satellite, self.machine.tag.epoch, result.is_repaired)
             self._environment.record_event(event)
         if result is not None and result.client_state:
-            save_client_state(self._store.disk, model_version, result.client_state)
+            self._client_states.save_state(model_version, result.client_state)
         effects.run_effects(handler, self.execute_effect, result)
         self._poll_reports()
 
@@ -249,7 +251,8 @@ class SatelliteExecutor:
 
     def _save_account(self, effect: effects.SaveAccount, is_admitted: bool) -> bool:
         if is_saved := is_admitted and self._store.save_account(effect.account):
-            self._environment.write_gauge(Gauge._make(_get_gauge_fields(effect.account)))
+            gauge = Gauge._make(_get_gauge_fields(effect.account))
+            self._environment.write_gauge(gauge, self._store.account_copy)
         return is_saved
 
     def _stage_tiles(self, effect: effects.StageTiles, is_admitted: bool) -> bool:
@@ -265,7 +268,7 @@ class SatelliteExecutor:
         self._store.reconcile_ownership(effect.owned, effect.base_epoch, effect.expected)
 
     def _load_client_state(self, effect: effects.LoadClientState, _: bool) -> NamedTensors:
-        return load_client_state(self._store.disk, effect.model_version, self._store.record_damage)
+        return self._client_states.load_state(effect.model_version)
 
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
         endpoint, message = send.target, send.message

@@ -92,6 +92,10 @@ _IDLE_TILE_RELAY = TileRelay(RelayScope(0, Tag(0, 0, 0), 0, 0, 0, 0, 0), [], [],
 """Serves every plan without tiles. It has no stream, so no call changes it."""
 
 
+def _join_parts(name: str, parts: list[ByteArray]) -> ByteArray:
+    return np.concatenate(parts) if len(parts) > 1 else parts[0]
+
+
 @dataclass(frozen=True)
 class SatelliteConfig:
     """A satellite's static configuration."""
@@ -116,7 +120,7 @@ class SatelliteConfig:
 
     The causes are a stop and a failed host.
     """
-    share_array: Callable[[str, list[ByteArray]], ByteArray] = lambda _, parts: np.hstack(parts)
+    share_array: Callable[[str, list[ByteArray]], ByteArray] = _join_parts
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
 
 

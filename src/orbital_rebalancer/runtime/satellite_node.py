@@ -21,6 +21,7 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.volatile_file import read_volatile_state
 from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES
 from orbital_rebalancer.storage.tile_store import TileStore
 
 _OPEN_GATE = FaultGate((), None, 0)
@@ -45,6 +46,9 @@ class SatelliteNode:
         start_id = get_start_id(host.history_path)
         self._gauge = GaugeFile(host.directory.root, satellite, start_id, self.SYNCS_GAUGE)
         self.read_gauge, self.write_gauge = self._gauge.read_gauge, self._gauge.write_gauge
+        self._store.restore_account(self._gauge.read_account_copy())
+        # The copy would undo a scheduled fault that replaces the journal by an older one.
+        self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
         config = replace(
             job.build_satellite_config(satellite, read_contact),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,

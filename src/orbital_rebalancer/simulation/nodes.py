@@ -24,6 +24,7 @@ from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.removal_audit import RemovalAudit
 from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
+from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES
 
 if TYPE_CHECKING:
     from orbital_rebalancer.simulation.simulator import Simulation
@@ -109,9 +110,11 @@ class SimulatedSatellite(SimulatedNode):
         store = self._store = job.build_tile_store(self.disk, satellite, self.record_event)
         try:
             store.recover(job.initial_ranges[satellite], must_verify=True)
+            store.restore_account(self.gauge.account_copy)
         except SimulatedCrashError:
             self.simulation.crash_node(self)
             return
+        store.max_account_copy_bytes = MAX_ACCOUNT_COPY_BYTES
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )

@@ -29,7 +29,7 @@ _MAGIC = b"\xffstate\xff\n"
 _TRAILER = struct.Struct("<QII8s")
 """The payload's length, the model version, the payload's CRC-32, and _MAGIC."""
 _ENCODER = msgspec.msgpack.Encoder()
-_DECODER = msgspec.msgpack.Decoder(list[tuple[str, str, tuple[int, ...], bytearray]])
+_decode = msgspec.msgpack.Decoder(list[tuple[str, str, tuple[int, ...], bytearray]]).decode
 
 
 class _Record(NamedTuple):
@@ -93,50 +93,77 @@ def _find_record(
     return None
 
 
-def load_client_state(
-    disk: Disk, model_version: int, record_damage: Callable[[str], None] = lambda name: None
-) -> NamedTensors:
-    """Return the state for the round that starts from model_version.
+def _read_state(disk: Disk, record: _Record) -> NamedTensors | None:
+    """Return None if the record is corrupt."""
+    stop = record.stop - _TRAILER.size
+    payload = _read_bytes(disk, record.name, stop, record.payload_byte_count)
+    if not payload or zlib.crc32(payload) != record.crc:
+        return None
+    return {name: np.ndarray(shape, dtype, data) for name, dtype, shape, data in _decode(payload)}
+
+
+class ClientStateLog:
+    """Each state is read from the disk, so a restart finds the same one.
 
     record_damage receives the name of a file that is corrupt.
     """
-    with contextlib.suppress(OSError):
-        if record := _find_record(disk, model_version, record_damage):
-            stop = record.stop - _TRAILER.size
-            payload = _read_bytes(disk, record.name, stop, record.payload_byte_count)
-            if payload and zlib.crc32(payload) == record.crc:
-                return {
-                    name: np.ndarray(shape, dtype, data)
-                    for name, dtype, shape, data in _DECODER.decode(payload)
-                }
-            record_damage(record.name)
-    return {}
 
+    def __init__(
+        self, disk: Disk, record_damage: Callable[[str], None] = lambda name: None
+    ) -> None:
+        self._disk, self._record_damage = disk, record_damage
+        self._newest: _Record | None = None
+        """The last appended record, until a load does not use it. It saves the search."""
 
-def save_client_state(disk: Disk, model_version: int, state: NamedTensors) -> None:
-    """Store the state after the round that started from model_version, if the disk accepts it."""
-    with contextlib.suppress(OSError):
+    def load_state(self, model_version: int) -> NamedTensors:
+        """Return the state for the round that starts from model_version."""
+        newest, self._newest = self._newest, None
+        with contextlib.suppress(OSError):
+            is_previous = newest is not None and newest.model_version < model_version
+            if newest and is_previous and (state := _read_state(self._disk, newest)) is not None:
+                self._newest = newest
+                return state
+        with contextlib.suppress(OSError):
+            if record := _find_record(self._disk, model_version, self._record_damage):
+                if (state := _read_state(self._disk, record)) is not None:
+                    return state
+                self._record_damage(record.name)
+        return {}
+
+    def save_state(self, model_version: int, state: NamedTensors) -> None:
+        """Store the state after the round from model_version, if the disk accepts it."""
+        newest, self._newest, record = self._newest, None, encode_record(model_version, state)
+        with contextlib.suppress(OSError):
+            if newest and newest.model_version < model_version and newest.stop < FULL_LOG_BYTES:
+                size = newest.stop
+            else:
+                size = self._prepare_log(model_version)
+            try:
+                self._disk.append(LOG_NAME, record)
+            except OSError:  # the next load would report the partial record as damage
+                if _get_size(self._disk, LOG_NAME) > size:
+                    self._disk.truncate(LOG_NAME, size)
+                raise
+            trailer = _TRAILER.unpack(record[-_TRAILER.size :])
+            self._newest = _Record(LOG_NAME, size + len(record), *trailer[:-1])
+
+    def _prepare_log(self, model_version: int) -> int:
+        """Drop the records from model_version on, and replace a full log. Return the log's size."""
+        disk = self._disk
         try:
             previous = _find_record(disk, model_version, lambda name: None)
         except OSError:  # a sector that fails for good would otherwise block every later save
             previous = None
+        if previous is not None and previous.stop < disk.get_size(previous.name):
+            disk.truncate(previous.name, previous.stop)
         if previous is None or previous.name != LOG_NAME:
             obsolete_names = {LOG_NAME} if previous else {LOG_NAME, PREVIOUS_LOG_NAME}
             for name in sorted(obsolete_names.intersection(disk.list_files())):
                 disk.remove(name)
-        if previous is not None and previous.stop < disk.get_size(previous.name):
-            disk.truncate(previous.name, previous.stop)
-        if previous is not None and previous.name == LOG_NAME and previous.stop >= FULL_LOG_BYTES:
-            disk.sync_file(LOG_NAME)
-            disk.rename(LOG_NAME, PREVIOUS_LOG_NAME)
-            disk.sync_directory()
-        _append_record(disk, encode_record(model_version, state))
-
-
-def _append_record(disk: Disk, record: memoryview) -> None:
-    size = _get_size(disk, LOG_NAME)
-    try:
-        disk.append(LOG_NAME, record)
-    except OSError:  # the next load would report the partial record as damage
-        if _get_size(disk, LOG_NAME) > size:
-            disk.truncate(LOG_NAME, size)
+            return 0
+        if previous.stop < FULL_LOG_BYTES:
+            return previous.stop
+        disk.sync_file(LOG_NAME)
+        disk.rename(LOG_NAME, PREVIOUS_LOG_NAME)
+        disk.sync_directory()
+        return 0

@@ -2,8 +2,7 @@
 
 import errno
 import os
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -56,6 +55,23 @@ class Disk(Protocol):
         """Make the file names durable."""
 
 
+class _ErrorReporter:
+    """A context manager. A generator would cost several times as much as a cached read."""
+
+    __slots__ = ("_name", "_report_error")
+
+    def __init__(self, report_error: Callable[[str, OSError], None], name: str) -> None:
+        self._report_error, self._name = report_error, name
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, traceback: object) -> None:
+        """An absent file is the result of a replaced directory, which the store reports."""
+        if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
+            self._report_error(self._name, error)
+
+
 class DirectoryDisk:
     """The Disk of a real directory. report_error receives each error of the file system."""
 
@@ -93,15 +109,8 @@ class DirectoryDisk:
         except OSError:
             return True
 
-    @contextmanager
-    def _report_errors(self, name: str) -> Iterator[None]:
-        """An absent file is the result of a replaced directory, which the store reports."""
-        try:
-            yield
-        except OSError as error:
-            if not isinstance(error, FileNotFoundError):
-                self._report_error(name, error)
-            raise
+    def _report_errors(self, name: str) -> "_ErrorReporter":
+        return _ErrorReporter(self._report_error, name)
 
     def _require_unchanged(self, name: str) -> None:
         """Setting the size or the inode of name would hide a copy that overwrote the file."""

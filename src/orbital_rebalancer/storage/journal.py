@@ -4,6 +4,7 @@ import contextlib
 import errno
 import zlib
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -13,6 +14,7 @@ from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
     NEW_JOURNAL_NAME,
+    Account,
     JournalRecord,
     find_frames,
 )
@@ -21,6 +23,19 @@ from orbital_rebalancer.storage.disk import Disk
 SCRUB_WINDOW_BYTES = 2**16
 """The journal grows with every round, and the heap would keep a buffer of its whole size."""
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
+
+
+class AccountCopy(NamedTuple):
+    """An Account that is in the journal without a sync. It is durable in the gauge instead."""
+
+    synced_byte_count: int
+    stop: int
+    """The journal's synced size at the append, and the offset after the account's frame."""
+    frame: bytes
+
+
+MAX_ACCOUNT_COPY_BYTES = 432
+"""The longest frame that fits beside a gauge in one disk sector."""
 
 
 def _build_frame(record: JournalRecord) -> bytes:
@@ -40,10 +55,17 @@ class Journal:
         """The bytes before the last frame that are known to belong to no valid frame."""
         self.needs_rewrite = False
         """The file has lost records that are in memory, or has a sector that fails."""
+        self.account_copy: AccountCopy | None = None
+        """Set if the last call of append_account has not synced its account."""
+        self._recovered_account_stop, self._has_only_unsynced_accounts = 0, True
 
     @property
     def has_damage(self) -> bool:
         return self.needs_rewrite or self._damaged_byte_count > 0
+
+    @property
+    def byte_count(self) -> int:
+        return self._size
 
     @property
     def synced_byte_count(self) -> int:
@@ -58,12 +80,26 @@ class Journal:
         records = [
             _DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames
         ]
+        for record, (_, stop) in zip(records, frames, strict=True):
+            if isinstance(record, Account):
+                self._recovered_account_stop = stop
         self._size = frames[-1][1] if frames else 0
         self._damaged_byte_count = self._size - sum(stop - first for first, stop in frames)
         self._has_torn_tail = self._size < len(data)
         self._sync_journal()  # the previous process may have died between its write and its sync
         self._synced_size = self._size
         return records
+
+    def find_lost_account(self, copy: AccountCopy) -> Account | None:
+        """After recover: return the account of copy if the journal lacks only unsynced frames.
+
+        A journal that lacks more was replaced, and its satellite has forgotten the account.
+        """
+        is_lost = copy.synced_byte_count <= self._size and self._recovered_account_stop < copy.stop
+        if not (is_lost and (frames := list(find_frames(copy.frame)))):
+            return None
+        record = _DECODER.decode(copy.frame[FRAME_HEADER.size : frames[0][1]])
+        return record if isinstance(record, Account) else None
 
     def _read_frames(self, byte_count: int, position: int = 0) -> bytes:
         """An unreadable sector hides only the frames that it touches."""
@@ -103,10 +139,23 @@ class Journal:
 
     def append(self, *records: JournalRecord, must_sync: bool) -> None:
         """Append records. An OSError loses them, and a failed sync all unsynced records."""
+        self._append_frames(list(map(_build_frame, records)), must_sync)
+        self._has_only_unsynced_accounts = must_sync
+
+    def append_account(self, account: Account, max_copy_bytes: int) -> None:
+        """Append and sync account, unless a copy of max_copy_bytes can stand in for the sync."""
+        frame = _build_frame(account)
+        must_sync = len(frame) > max_copy_bytes or not self._has_only_unsynced_accounts
+        self._append_frames([frame], must_sync or not self._synced_size)
+        self._has_only_unsynced_accounts = True
+        is_synced = self._synced_size == self._size
+        self.account_copy = None if is_synced else AccountCopy(self._synced_size, self._size, frame)
+
+    def _append_frames(self, frames: list[bytes], must_sync: bool) -> None:
         previous_size = self._size
         try:
-            for record in records:
-                self._append_frame(record, must_sync and record is records[-1])
+            for frame in frames:
+                self._append_frame(frame, must_sync and frame is frames[-1])
         except OSError as error:
             self.needs_rewrite |= error.errno == errno.EIO  # the last sector may fail for good
             if self._disk.is_replaced():  # the old offsets say nothing about this file
@@ -116,11 +165,10 @@ class Journal:
                 self._disk.truncate(JOURNAL_NAME, self._size)
             raise
 
-    def _append_frame(self, record: JournalRecord, must_sync: bool) -> None:
+    def _append_frame(self, frame: bytes, must_sync: bool) -> None:
         if self._has_torn_tail:
             self._disk.truncate(JOURNAL_NAME, self._size)
             self._sync_journal()
-        frame = _build_frame(record)
         self._disk.append(JOURNAL_NAME, frame)
         self._size, self._has_torn_tail = self._size + len(frame), False
         if must_sync:

@@ -38,7 +38,7 @@ from orbital_rebalancer.records.store import (
 )
 from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.storage.disk import Disk
-from orbital_rebalancer.storage.journal import Journal
+from orbital_rebalancer.storage.journal import AccountCopy, Journal
 from orbital_rebalancer.storage.segment_files import SegmentFiles
 from orbital_rebalancer.storage.tile_index import TileIndex
 
@@ -84,6 +84,15 @@ class TileStore:
         """The indexed tiles that are not set aside."""
         self.account: Account | None = None
         self.transfer_buffer = TransferBuffer()
+        self.max_account_copy_bytes = 0
+        """An account of up to this size is not synced. The caller makes account_copy durable."""
+        self._covered: tuple[Ranges, Ranges] = [], []
+        """The last owned ranges that included all indexed ones, and those."""
+
+    @property
+    def account_copy(self) -> AccountCopy | None:
+        """Set if the last save_account has left its account unsynced."""
+        return self._journal.account_copy
 
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index. If must_verify, read every tile."""
@@ -212,16 +221,35 @@ class TileStore:
             self.disk.remove(SELF_TEST_NAME)
 
     def save_account(self, account: Account) -> bool:
-        """Durably store account, and return whether the disk accepted it."""
+        """Durably store account, and return whether the disk accepted it. See account_copy."""
         for _ in range(2):  # the second attempt follows a recovery
-            is_synced = self._is_open and self._append_records(account, must_sync=True)
+            is_saved = self._is_open and self._append_account(account)
             if self.verify_disk():
-                self.account = account if is_synced else self.account
-                byte_count = self._journal.synced_byte_count
-                if byte_count > _JOURNAL_SCRUB_GROWTH * self._scrubbed_byte_count:
+                self.account = account if is_saved else self.account
+                if self._is_scrub_due(self._journal.synced_byte_count):
                     self.scrub_journal()
-                return is_synced
+                return is_saved
         return False
+
+    def _is_scrub_due(self, byte_count: int) -> bool:
+        return byte_count > _JOURNAL_SCRUB_GROWTH * self._scrubbed_byte_count
+
+    def _append_account(self, account: Account) -> bool:
+        self._repair_journal()
+        if (journal := self._journal).needs_rewrite:
+            return False
+        must_sync = self._is_scrub_due(journal.byte_count)  # a scrub reads only synced frames
+        try:
+            journal.append_account(account, 0 if must_sync else self.max_account_copy_bytes)
+        except OSError:
+            return False
+        return True
+
+    def restore_account(self, copy: AccountCopy | None) -> None:
+        """After recover, adopt the account of copy if a power loss has cut it from the journal."""
+        if copy is not None and (account := self._journal.find_lost_account(copy)):
+            self.account = account
+            self._append_records(account, must_sync=True)
 
     def reconcile_ownership(
         self, owned: Ranges, base_epoch: int, expected: Ranges | None = None
@@ -238,8 +266,11 @@ class TileStore:
         open_epoch = max(base_epoch + 1, self.account.epoch if self.account else 0)
         if self._staged is not None and self._staged.epoch < open_epoch:
             self._staged = None
-        if owned != self._index.ranges:
-            self._release_tiles(owned, base_epoch)
+        if (owned, indexed := self._index.ranges) != self._covered:
+            if subtract_ranges(indexed, owned):
+                self._release_tiles(owned, base_epoch)
+            else:
+                self._covered = owned, indexed
         if self._staged is None:
             with contextlib.suppress(OSError):  # the next plan tries again
                 self._reread_tiles()

@@ -14,6 +14,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.compat.conversion.client_states import convert_client_states
 from orbital_rebalancer.compat.conversion.etcd_keys import convert_etcd_keys
 from orbital_rebalancer.compat.conversion.fault_checkpoint import restore_fault_checkpoint
+from orbital_rebalancer.compat.conversion.gauges import convert_gauges
 from orbital_rebalancer.compat.conversion.inputs import convert_inputs
 from orbital_rebalancer.compat.conversion.unstarted_host import (
     convert_unstarted_host,
@@ -54,6 +55,7 @@ def convert_run(
                 _add_light_times(directory)
                 restore_fault_checkpoint(directory, options.host_index)
                 convert_client_states(directory)
+                convert_gauges(directory)
                 convert_etcd_keys(log)
         write_identity(directory, replace(read_identity(directory), format_version=FORMAT_VERSION))
         sync_path(directory.root)
