@@ -27,7 +27,9 @@ def test_store_keeps_exactly_the_chunks_that_precede_the_fault(tmp_path, sync_s)
         with contextlib.closing(DirectoryDisk(tmp_path / str(index))) as disk:
             store = TileStore(disk, 0, job.dataset.spec.record_byte_count, lambda event: None)
             store.recover([], must_verify=True)
-            process = SimpleNamespace(_gate=FaultGate([fault], 0, 1), _disk=disk)
+            process = SimpleNamespace(
+                _gate=FaultGate([fault], 0, 1), _disk=disk, read_contacts=None
+            )
             process.admit_effect = SatelliteProcess.admit_effect.__get__(process)
             execute = SatelliteExecutor(None, store, process, 0, 1, False).execute_effect
             for time_s, bounds in chunks:

@@ -11,7 +11,7 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
 from orbital_rebalancer.records.log import Commit, Lease, MissedHop, Plan
 from orbital_rebalancer.records.transfers import ROW_BITS
 
@@ -42,6 +42,15 @@ def _add_ancestors(is_marked: BoolArray, parents: IntArray) -> BoolArray:
 
 def _list_links(is_child: BoolArray, parents: IntArray) -> list[tuple[int, ...]]:
     return [tuple(sorted((child, int(parents[child])))) for child in is_child.nonzero()[0].tolist()]
+
+
+def _find_links(links: set[tuple[int, ...]], parents: IntArray) -> BoolArray:
+    """Return the nodes whose link to their parent is one of links."""
+    is_listed = np.zeros(len(parents), bool)
+    for link in links:
+        for child, parent in link, link[::-1]:
+            is_listed[child] |= parents[child] == parent
+    return is_listed
 
 
 def _index_expiries(commit: Commit) -> dict[tuple[int, ...], float]:
@@ -139,6 +148,10 @@ class FailureCheck:
         relays = np.where(is_unconfirmed[plan_parents], plan_parents, nodes)
         follows_missing = (relays != nodes) & is_missing[relays]
         is_unexplained = is_missing & ~_add_descendants(self._suspects | follows_missing, relays)
+        if dead_links := {tuple(sorted(hop[1:])) for hop in missed_hops if hop[0] == NO_CARRIER}:
+            is_unexplained &= ~(is_member & ~has_responded)[plan_parents]
+            is_unexplained &= ~(_find_links(dead_links, plan_parents) & is_unconfirmed)
+            is_unexplained &= ~_find_links(dead_links, reduce_parents)
         is_new_suspect = _add_ancestors(is_unexplained, relays)
         self._silent = (self._silent | is_member) & ~has_responded
         self._suspects = (self._suspects | is_new_suspect) & ~has_responded
@@ -147,6 +160,7 @@ class FailureCheck:
                 for link in _list_links(is_child, parents):
                     self._expiries_s.pop(link, None)
         links = [tuple(sorted(hop[1:])) for hop in missed_hops if hop[0] != HopKind.REDUCE]
+        links = [link for link in links if link not in dead_links]
         links += _list_links(is_unexplained, reduce_parents)
         links += _list_links(is_new_suspect & is_unconfirmed, plan_parents)
         self._expiries_s |= dict.fromkeys(links, plan.schedule.deadline_s + LINK_AVOIDANCE_S)

@@ -6,8 +6,10 @@ from typing import Any, Protocol
 
 import msgspec
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.execution.fault_gate import FaultGate, get_effect_time_s
+from orbital_rebalancer.execution.link_sensor import LinkSensor
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -59,6 +61,9 @@ class SatelliteEnvironment(Environment, Protocol):
 
     def get_gate(self) -> FaultGate:
         """Return the faults of the present attempt."""
+
+    def read_contacts(self, first_index: int) -> RecordArray:
+        """Return the CONTACT rows from first_index on, at least up to the attempt's deadline."""
 
     def read_gauge(self) -> Gauge | None:
         """Return what write_gauge was last given. Faults of the satellite's disk spare it."""
@@ -138,6 +143,7 @@ class SatelliteExecutor:
         self._store = store
         self._client_states = ClientStateLog(store.disk, store.record_damage)
         self._environment = environment
+        self._link_sensor = LinkSensor(satellite, environment.read_contacts)
         self._satellite = satellite
         self._satellite_count = satellite_count
         self._has_barrier = has_barrier
@@ -255,6 +261,11 @@ class SatelliteExecutor:
             self._environment.write_gauge(gauge, self._store.account_copy)
         return is_saved
 
+    def _measure_links(self, effect: effects.MeasureLinks, _: bool) -> dict[int, float]:
+        if not self._has_barrier:  # Only a scheduled fault changes a link.
+            return {}
+        return self._link_sensor.measure_links(self._environment.get_gate(), effect.time_s)
+
     def _stage_tiles(self, effect: effects.StageTiles, is_admitted: bool) -> bool:
         return is_admitted and self._store.stage_tiles(
             effect.epoch, effect.first_id, effect.records, effect.max_tile_count
@@ -288,6 +299,7 @@ _EFFECT_HANDLERS: dict[type, Callable[[SatelliteExecutor, Any, bool], Any]] = {
     effects.Send: SatelliteExecutor._send_message,
     effects.SendCall: SatelliteExecutor._send_call,
     effects.SaveAccount: SatelliteExecutor._save_account,
+    effects.MeasureLinks: SatelliteExecutor._measure_links,
     effects.StageTiles: SatelliteExecutor._stage_tiles,
     effects.SyncTiles: SatelliteExecutor._sync_tiles,
     effects.ReconcileStore: SatelliteExecutor._reconcile_store,

@@ -15,6 +15,7 @@ from orbital_rebalancer.protocol.retention import (
     select_unreleased,
     update_releases,
 )
+from orbital_rebalancer.protocol.suspicion import ExpiringLinks, update_dead_links
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
 from orbital_rebalancer.records.log import (
@@ -63,6 +64,8 @@ class CommittedState:
     """Of the last plan, until the leader has changed."""
     retained: IntArray = field(default_factory=lambda: build_retained([]))
     has_trained: BoolArray | None = None
+    dead_links: ExpiringLinks = ()
+    """Those on which a satellite has last sensed no carrier."""
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
 
@@ -135,6 +138,9 @@ class CommittedState:
             silent=commit.silent,
             suspects=commit.get_suspects(),
             failed_links=commit.failed_links,
+            dead_links=update_dead_links(
+                self.dead_links, commit.reported, commit.missed_hops, commit.time_s
+            ),
             moved_tile_count=self.moved_tile_count + moved_tile_count,
             spent_wh=self.spent_wh + commit.energy_wh + commit.bundle_energy_wh,
             planner_state=plan.schedule.planner_state,
@@ -198,7 +204,7 @@ class CommittedState:
             levels_wh=self.levels_wh,
             silent=self.suspects,
             unconfirmed=tuple(np.flatnonzero(self.silent & ~self.suspects).tolist()),
-            failed_links=tuple(link[:2] for link in self.failed_links),
+            failed_links=tuple(link[:2] for link in self.failed_links + self.dead_links),
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
             open_transfers=self.ledger.transfers,

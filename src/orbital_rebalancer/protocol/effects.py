@@ -99,6 +99,15 @@ class ReadGauge(Effect, frozen=True):
     """Result: the satellite's Gauge, or None if its host has lost it."""
 
 
+class MeasureLinks(Effect, frozen=True):
+    """Result: by peer, each open contact's true rate over its planned one, if that is below 1.
+
+    0 means that the link has no carrier.
+    """
+
+    time_s: float
+
+
 class ReconcileStore(Effect, frozen=True):
     """Delete copies outside owned that arrived in an epoch <= base_epoch."""
 

@@ -13,7 +13,7 @@ from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.protocol.retention import list_returns
-from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
+from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures, update_dead_links
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger, convert_to_handoffs
 from orbital_rebalancer.records.arrays import (
     CONTRIBUTION,
@@ -119,6 +119,9 @@ class EpochOutcome:
         """Return the state after the last deadline and the outage, for planning an amendment."""
         time_s = self.deadline_s + self.outage_s
         snapshot, charge = self._committed.build_snapshot(), self.compute_charge(time_s)
+        dead_links = update_dead_links(
+            self._committed.dead_links, self.get_reported(), self._missed_hops.values(), time_s
+        )
         return msgspec.structs.replace(
             snapshot,
             epoch=self.plans[0].epoch,  # abandoned forks may have used the numbers before it
@@ -128,7 +131,7 @@ class EpochOutcome:
             open_transfers=self.ledger.transfers,
             planner_state=self.plans[0].schedule.planner_state,
             silent=self._failures.suspects,
-            failed_links=tuple(link[:2] for link in self._failures.failed_links),
+            failed_links=tuple(link[:2] for link in self._failures.failed_links + dead_links),
         )
 
     def _list_refusals(self) -> list[tuple[int, int, Admission]]:

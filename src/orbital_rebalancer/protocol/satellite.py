@@ -36,6 +36,7 @@ from orbital_rebalancer.protocol.effects import (
     Effects,
     GetHeldRanges,
     GetTransferBuffer,
+    MeasureLinks,
     Notify,
     ReadGauge,
     ReadTiles,
@@ -634,6 +635,9 @@ class SatelliteMachine:
         if not execution.sum_relay.children:
             self._execution = None
             yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
+            # The report is the end of its hop, so it can name a link that has broken this sum.
+            if factors := (yield MeasureLinks(execution.reduce_hop.end_s)):
+                execution.sum_relay.add_dead_links([peer for peer in factors if not factors[peer]])
             report = (
                 (yield from self._build_report(execution)) if execution.part.is_collected else None
             )

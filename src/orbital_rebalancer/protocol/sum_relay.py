@@ -18,7 +18,7 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.partial_sum import InboundSum, withdraw_updates
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, NO_CARRIER, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import MissedHop
 from orbital_rebalancer.records.updates import PackedUpdate
@@ -26,6 +26,8 @@ from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.update_pieces import slice_update
 
 MESSAGE_HEADER_BYTES = 256
+MAX_DEAD_LINK_COUNT = 6
+"""A report has room for this many. A satellite with more names none, and timeouts reveal them."""
 
 
 def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeReport]:
@@ -91,6 +93,11 @@ class SumRelay:
     def add_missed_hop(self, kind: HopKind, source: int) -> None:
         """Name source in the report, because its hop of kind has timed out."""
         self._missed_hops.add((kind, source, self._hop.source))
+
+    def add_dead_links(self, peers: list[int]) -> None:
+        """Name the peers from which this satellite senses no carrier."""
+        if len(peers) <= MAX_DEAD_LINK_COUNT:
+            self._missed_hops.update((NO_CARRIER, peer, self._hop.source) for peer in peers)
 
     def remove_child(self, child: int) -> None:
         """Stop waiting for child, and name it in the report."""

@@ -1,16 +1,19 @@
 """What the leader infers about failures, from a plan and the reports that reached the ground."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import BoolArray, RecordArray
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
 from orbital_rebalancer.records.log import MissedHop
 from orbital_rebalancer.records.schedule import Schedule
 
 LINK_AVOIDANCE_S = 120.0
 """Mission time for which plans avoid a link that may have failed."""
+
+ExpiringLinks = tuple[tuple[int, int, float], ...]
+"""(node, node, mission time until which the planner avoids the link)."""
 
 
 class KnownFailures(NamedTuple):
@@ -18,7 +21,7 @@ class KnownFailures(NamedTuple):
 
     silent: BoolArray
     suspects: BoolArray
-    failed_links: tuple[tuple[int, int, float], ...]
+    failed_links: ExpiringLinks
 
 
 def _map_parents(hops: RecordArray, kind: HopKind) -> dict[int, int]:
@@ -42,6 +45,31 @@ def _order_ends(first: int, second: int) -> tuple[int, int]:
     return min(first, second), max(first, second)
 
 
+def _collect_dead_links(missed_hops: Iterable[MissedHop]) -> set[tuple[int, int]]:
+    return {_order_ends(*hop[1:]) for hop in missed_hops if hop[0] == NO_CARRIER}
+
+
+def update_dead_links(
+    dead_links: ExpiringLinks,
+    reported: BoolArray,
+    missed_hops: Iterable[tuple[MissedHop, ...] | None],
+    time_s: float,
+) -> ExpiringLinks:
+    """Return the links without a carrier after an epoch. The other arguments are its Commit's.
+
+    A report names all such links of its satellite, so it also revives those that it omits.
+    """
+    witnesses = set(reported.nonzero()[0].tolist()) if dead_links else set()
+    expiries_s = {
+        link[:2]: link[2]
+        for link in dead_links
+        if link[2] > time_s and witnesses.isdisjoint(link[:2])
+    }
+    for hops in missed_hops:
+        expiries_s |= dict.fromkeys(_collect_dead_links(hops or ()), time_s + LINK_AVOIDANCE_S)
+    return tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))
+
+
 def infer_failures(
     known: KnownFailures, schedule: Schedule, missed_hops: Collection[MissedHop]
 ) -> KnownFailures:
@@ -63,16 +91,27 @@ def infer_failures(
     silent, suspects = known.silent.copy(), known.suspects.copy()
     silent[list(reduce_parents)] = True
     silent[list(responders)] = suspects[list(responders)] = False
-    new_links = [hop[1:] for hop in missed_hops if hop[0] != HopKind.REDUCE]
+    dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
+    new_links = [
+        hop[1:]
+        for hop in missed_hops
+        if hop[0] != HopKind.REDUCE and _order_ends(*hop[1:]) not in dead_links
+    ]
     for satellite in missing:
         path = [satellite]
         while unconfirmed.get(path[-1]) in unconfirmed:
             path.append(unconfirmed[path[-1]])
+        links = [(satellite, reduce_parents[satellite])]
+        links += [(node, unconfirmed[node]) for node in path if node in unconfirmed]
+        # While links are dead, only a report of its plan's sender shows that none is the cause.
+        is_link_blamed = dead_links and (
+            plan_parents[satellite] in nonresponders
+            or any(_order_ends(*link) in dead_links for link in links)
+        )
         # A relay of its plan that is missing or already a suspect explains the missed report.
-        if missing.isdisjoint(path[1:]) and not known.suspects[path].any():
+        if not is_link_blamed and missing.isdisjoint(path[1:]) and not known.suspects[path].any():
             suspects[path] = True
-            new_links.append((satellite, reduce_parents[satellite]))
-            new_links += [(node, unconfirmed[node]) for node in path if node in unconfirmed]
+            new_links += links
     expiries_s = {link[:2]: link[2] for link in known.failed_links if link[:2] not in working_links}
     expiries_s |= {_order_ends(*link): schedule.deadline_s + LINK_AVOIDANCE_S for link in new_links}
     failed_links = tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))

@@ -35,6 +35,9 @@ class HopKind(IntEnum):
     MODEL = 3  # a stripe of the model on its way to the hub, or the whole model from the hub
 
 
+NO_CARRIER = 127
+"""Replaces the HopKind of a MissedHop: the target senses no carrier on an open contact."""
+
 HOP = np.dtype(
     [
         ("kind", "u1"),

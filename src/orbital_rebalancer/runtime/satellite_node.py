@@ -5,11 +5,15 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import cast
 
+import numpy as np
+
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteEnvironment, SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.satellite import SatelliteConfig, SatelliteMachine
+from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.history import (
     DiskDamaged,
     FileDamaged,
@@ -94,6 +98,10 @@ class SatelliteNode:
                 f"{host.get_endpoint_name(satellite)} had a disk error: {path}: {error.strerror}"
             )
             print(message, file=sys.stderr, flush=True)
+
+    def read_contacts(self, first_index: int) -> RecordArray:
+        path = self._host.directory.contacts
+        return np.fromfile(path, CONTACT, offset=first_index * CONTACT.itemsize)
 
     def get_gate(self) -> FaultGate:
         return self._gate or _OPEN_GATE

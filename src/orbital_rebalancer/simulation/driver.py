@@ -9,6 +9,7 @@ from itertools import pairwise
 from random import Random
 from typing import Any
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.execution.bit_flips import FlipSchedule
 from orbital_rebalancer.execution.fault_collector import FaultCollector
@@ -62,12 +63,15 @@ class _Satellite(MemoryGauge):
         self.build_leader_config = lambda: cluster.leader_config
         self.send_frame, self.record_event = cluster.send_frame, cluster.record_event
         self.send_notification = cluster.send_notification
-        self.gate = FaultGate((), None, 0)
+        self.gate, self._contacts = FaultGate((), None, 0), cluster.job.world.contacts
         self._is_disk_full = False
         self.disk = MemoryDisk(
             Random(0), draw_fault=lambda kind: kind == "short_write" and self._is_disk_full
         )
         self.disk.replace_files({get_segment_name(0): segment})
+
+    def read_contacts(self, first_index: int) -> RecordArray:
+        return self._contacts.rows[first_index:]
 
     def get_gate(self) -> FaultGate:
         return self.gate

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
@@ -133,6 +133,9 @@ class SimulatedSatellite(SimulatedNode):
         if isinstance(effect, effects.ReconcileStore):
             self._audit.add_plan(effect.owned)
         return self.get_gate().admit_effect(effect)
+
+    def read_contacts(self, first_index: int) -> RecordArray:
+        return self.simulation.job.world.contacts.rows[first_index:]
 
     def get_gate(self) -> FaultGate:
         return self.simulation.build_gate(self._executor.machine.tag, self.endpoint)
