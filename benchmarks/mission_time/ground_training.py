@@ -2,7 +2,8 @@
 
 The training is real, and finds the smallest sample that reaches the target. The link time is
 computed, and favours this competitor: every ground contact carries tiles of the right class from
-time 0, as fast as its rate and the sender's battery allow. Relaying and training cost nothing.
+time 0, as fast as its rate and the sender's battery allow. Relaying and training cost nothing,
+so it tries every stage of the kernels: one with fewer parameters may need fewer tiles.
 """
 
 import bisect
@@ -13,21 +14,25 @@ from typing import NamedTuple
 
 import numpy as np
 from design import Run, build_scenario
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.prediction.ground_training import estimate_sample_downlink
+from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import find_target_round
 from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.stages import list_stages
 from orbital_rebalancer.training.trainer import build_trainer, compute_balanced_accuracy
 from orbital_rebalancer.training.trial import Trial, render_tile_pool
 
 GROUND_SETTINGS = {
     "training.algorithm": "shampoo",
+    "training.grow_kernels": True,
     "training.update_bits": 64,
     "training.weight_decay": 0.12,
 }
@@ -48,7 +53,9 @@ class GroundResult(NamedTuple):
     rate_bps: float
 
 
-def iterate_accuracies(scenario: Scenario, pool: ByteArray, sample_count: int) -> Iterator[float]:
+def iterate_accuracies(
+    scenario: Scenario, pool: ByteArray, sample_count: int, stage: Stage = Stage.WHOLE
+) -> Iterator[float]:
     """Train on pool[class, tile] on one node, and yield the last known accuracy in each round."""
     dataset = load_dataset(scenario)
     trainer = build_trainer(scenario, dataset.spec)
@@ -56,7 +63,7 @@ def iterate_accuracies(scenario: Scenario, pool: ByteArray, sample_count: int) -
     trial, accuracy = Trial(scenario, dataset, pool, trainer), 0.0
     held_counts = np.full((1, len(pool)), pool.shape[1])
     while True:
-        result = trial.run_round(recipe, held_counts, sample_count)
+        result = trial.run_round(replace(recipe, stage=stage), held_counts, sample_count)
         is_due = trial.round_count % EVALUATION_INTERVAL == 0
         if is_due or accuracy >= scenario.training.target_accuracy:
             accuracy = compute_balanced_accuracy(result.recalls)
@@ -66,13 +73,20 @@ def iterate_accuracies(scenario: Scenario, pool: ByteArray, sample_count: int) -
 def find_smallest_sample(scenario: Scenario) -> int:
     """Return the fewest tiles with which three consecutive models reach the target."""
     scenario, target = apply_overrides(scenario, GROUND_SETTINGS), scenario.training.target_accuracy
-    pool = render_tile_pool(scenario, load_dataset(scenario), build_world(scenario))
+    dataset = load_dataset(scenario)
+    pool = render_tile_pool(scenario, dataset, build_world(scenario))
+    stages = list_stages(scenario, build_trainer(scenario, dataset.spec).model.layout)
+
+    def reaches_target_in_stage(class_tile_count: int, stage: Stage) -> bool:
+        sample = pool[:, :class_tile_count]
+        accuracies = iterate_accuracies(scenario, sample, ROUND_SAMPLE_COUNT, stage)
+        round_count = find_target_round(next(accuracies) >= target for _ in range(MAX_ROUND_COUNT))
+        print(target, scenario.seed, stage.name, class_tile_count, round_count, file=sys.stderr)
+        return round_count is not None
 
     def reaches_target(class_tile_count: int) -> bool:
-        accuracies = iterate_accuracies(scenario, pool[:, :class_tile_count], ROUND_SAMPLE_COUNT)
-        round_count = find_target_round(next(accuracies) >= target for _ in range(MAX_ROUND_COUNT))
-        print(target, scenario.seed, class_tile_count, round_count, file=sys.stderr)
-        return round_count is not None
+        uncropped = dict.fromkeys(stage.uncropped for stage in stages)
+        return any(reaches_target_in_stage(class_tile_count, stage) for stage in uncropped)
 
     index = bisect.bisect_left(CLASS_TILE_COUNTS, True, key=reaches_target)
     if index == len(CLASS_TILE_COUNTS):

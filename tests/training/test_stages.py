@@ -55,10 +55,16 @@ def build_varied_module():
     )
 
 
-def build_named_model(name):
+def build_pooled_module():
+    return build_module(nn.Conv2d(8, 32, 3, padding=1), channel_count=32)
+
+
+def build_named_model(name, spec=SPEC):
+    if name == "pooled":
+        return TorchModel("test", build_pooled_module, spec)
     if name == "varied":
         return TorchModel("test", build_varied_module, SPEC)
-    return build_model(name, SPEC, 4)
+    return build_model(name, spec, 4)
 
 
 def list_tied_names(model):
@@ -118,7 +124,7 @@ def test_stage_is_charged_at_least_the_operations_that_pytorch_executes(stage):
             np.prod(shape) * np.prod(kernel) ** (3 - len(kernel))
         ),
     }
-    whole = build_named_model("conv_net")
+    whole = build_named_model("pooled" if stage in CROPS else "conv_net")
     tied = whole.get_stage_model(stage)
     parameters = tied.draw_parameters(np.random.default_rng(0))
     with FlopCounterMode(display=False, custom_mapping=pooling_flops) as counter:
@@ -165,7 +171,7 @@ def test_loaded_kernel_is_trained_whole():
     ("name", "overrides", "expected"),
     [
         ("patch_cnn", {"training.grow_kernels": True}, (*CROPS, Stage.TIED)),
-        ("conv_net", {"training.grow_kernels": True}, (*CROPS, Stage.TIED, Stage.DERIVATIVES)),
+        ("conv_net", {"training.grow_kernels": True}, (Stage.TIED, Stage.DERIVATIVES)),
         ("mlp", {"training.grow_kernels": True}, ()),
         ("patch_cnn", {"training.grow_kernels": False}, ()),
         ("patch_cnn", {"training.algorithm": "shampoo"}, ()),
@@ -230,12 +236,12 @@ def test_algorithm_trains_through_the_releases_with_growing_tensors(name, algori
     assert (np.diff(list(sizes.values()), axis=0) > 0).all()
 
 
-@pytest.mark.parametrize("name", ["patch_cnn", "conv_net"])
+@pytest.mark.parametrize("name", ["patch_cnn", "pooled"])
 @pytest.mark.parametrize(("stage", "size"), [(CROPS[0], 8), (CROPS[1], 12)])
 def test_crop_stage_is_the_tied_stage_of_smaller_tiles(name, stage, size):
     cropped = build_named_model(name).get_stage_model(stage)
     small_spec = msgspec.structs.replace(SPEC, tile_size=size)
-    expected = build_model(name, small_spec, 4).get_stage_model(Stage.TIED)
+    expected = build_named_model(name, small_spec).get_stage_model(Stage.TIED)
     assert cropped.layout == dataclasses.replace(expected.layout, stage=stage)
     parameters = expected.draw_parameters(np.random.default_rng(0))
     gradients = (compute_gradient(model, parameters) for model in (cropped, expected))

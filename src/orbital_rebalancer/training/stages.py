@@ -10,7 +10,7 @@ codecs, algorithms and charges only see the layout.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import cache, lru_cache
 
@@ -35,6 +35,8 @@ MAX_COST_RATIO = 0.8
 """A stage is skipped if its sample costs more than this share of the next stage's."""
 CROP_STAGES = (Stage.SMALL_CROP, Stage.LARGE_CROP)
 MIN_CROPPED_TILE_SIZE = 16
+MIN_CROP_POSITION_COUNT = 4
+"""A crop helps only if it leaves the last kernel that many positions, and fewer than a tile."""
 MODEL_VECTOR_NAMES = ("parameters", "average", "recovery/best_parameters")
 """The tensors of a ServerState that are models."""
 
@@ -66,7 +68,7 @@ def add_crops(
     spec: TileSpec,
     trace_layout: Callable[[TileSpec], ParameterLayout | None],
 ) -> ParameterLayout:
-    """Add each crop on which trace_layout finds the same layers. Only Kernels gain from crops."""
+    """Add each useful crop on which trace_layout finds the same layers, if they have a Kernel."""
     if spec.tile_size < MIN_CROPPED_TILE_SIZE or not any(item.kernel for item in layout.matrices):
         return layout
     crops = []
@@ -82,9 +84,14 @@ def add_crops(
         for whole, matrix in zip(layout.matrices, cropped.matrices, strict=True):
             matrices.append(matrix if whole.kernel else replace(matrix, kernel=None))
             is_usable &= _describe_layer(matrices[-1]) == _describe_layer(whole)
-        if is_usable:
+        counts = (_count_last_positions(items) for items in (matrices, layout.matrices))
+        if is_usable and MIN_CROP_POSITION_COUNT <= next(counts) < next(counts):
             crops.append(Crop(stage, cropped.sample_flops, cropped.forward_share, tuple(matrices)))
     return replace(layout, crops=tuple(crops))
+
+
+def _count_last_positions(matrices: Iterable[Matrix]) -> int:
+    return min(matrix.kernel.position_count for matrix in matrices if matrix.kernel)
 
 
 def _describe_layer(matrix: Matrix) -> tuple[object, ...]:
