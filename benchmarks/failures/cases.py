@@ -6,7 +6,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.experiments.seeds import apply_seed
+from orbital_rebalancer.scenario.faults import FACTOR_COLUMN, FAULT_COLUMNS
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import write_table
@@ -78,7 +80,24 @@ def sample_satellites(scenario: Scenario, share: float) -> str:
 
 def write_lost_third(_: Run, scenario: Scenario, path: Path) -> Settings:
     row = LOSS_TIME_S, "crash", sample_satellites(scenario, 1 / 3), PERMANENT_S
-    write_table(path, ("time_s", "kind", "target", "duration_s"), [row])
+    write_table(path, FAULT_COLUMNS, [row])
+    return {"faults.schedule": str(path)}
+
+
+def write_slow_tenth(_: Run, scenario: Scenario, path: Path) -> Settings:
+    """Halve the speed of a tenth of the processors, and of a tenth of the linked pairs."""
+    world = build_world(scenario)
+    indices = world.contacts.get_overlapping(0, scenario.training.horizon_s)
+    contacts = world.contacts.rows[indices][["source", "target", "start_s"]].tolist()
+    starts_s: dict[tuple[int, int], float] = {}
+    for source, target, start_s in contacts:
+        if source < target:
+            starts_s.setdefault((source, target), start_s)
+    rows = [(0.0, "slow_processor", sample_satellites(scenario, 0.1), PERMANENT_S, 0.5)]
+    for pair in random.Random(scenario.seed).sample(sorted(starts_s), len(starts_s) // 10):
+        target_cell = ";".join(world.node_names[node] for node in pair)
+        rows.append((starts_s[pair], "slow_link", target_cell, PERMANENT_S, 0.5))
+    write_table(path, (*FAULT_COLUMNS, FACTOR_COLUMN), rows)
     return {"faults.schedule": str(path)}
 
 
@@ -96,6 +115,12 @@ CASES = {
         "Three random faults a baseline epoch", MESHES, 1.7, 1.3, set_random_faults(3)
     ),
     "lost_third": Case("A third of the fleet never returns", MESHES, 1.9, 1.5, write_lost_third),
+    "slow_tenth": Case(
+        "A tenth of the links and processors run at half speed", MESHES, 1.2, 1.1, write_slow_tenth
+    ),
+    "bit_flips": Case(
+        "One bit flips in 1% of the updates", MESHES, 1.15, 1.02, set_faults(bit_flip_share=0.01)
+    ),
     "mixed": Case(
         "1% of the contacts, 35% of the ground passes and 15% of the satellites fail",
         MESHES,

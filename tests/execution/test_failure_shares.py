@@ -135,3 +135,9 @@ def test_random_faults_per_hour_count_each_second_once(tmp_path):
         for earlier_deadline_s in (-1.0, (start_s + deadline_s) / 2, deadline_s)
     ]
     assert counts == pytest.approx([1000, 500, 0], rel=0.15)
+
+
+def test_outages_stay_armed_when_a_new_time_service_starts_within_a_plan():
+    schedule = build_schedule()
+    armed = schedule.begin_attempt(3, 100, 200, {}, is_led_by_ground=False).armed
+    assert schedule.begin_attempt(0, 100, 100, {}, is_led_by_ground=False).armed == armed

@@ -5,12 +5,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+import numpy as np
+
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.true_rates import RecordedRates, integrate_factors
 from orbital_rebalancer.records.history import BundleReceived, LoadDebited, ParcelSent
 
 PARCEL_HEADER_BYTES = 1024
@@ -62,10 +65,11 @@ class BundleCheck:
         history: History,
         contacts: RecordArray,
         nominal_ratio: float,
+        rates: RecordedRates,
         is_downlink_lost: Callable[[ParcelSent], bool],
         findings: Findings,
     ) -> None:
-        self._is_downlink_lost = is_downlink_lost
+        self._rates, self._is_downlink_lost = rates, is_downlink_lost
         self._log, self._history, self._contacts = log, history, contacts
         self._nominal_ratio, self._findings = nominal_ratio, findings
         self.bundles: dict[str, Bundle] = {}
@@ -129,8 +133,10 @@ class BundleCheck:
         if not is_open or (source, target) != (parcel.source, parcel.target):
             self._report_parcel("closed-link", parcel, "is outside its contact")
         duration_s = sum(stop_s - first_s for first_s, stop_s in parcel.segments)
+        if faults := self._rates.list_faults("slow_link", parcel.source, parcel.target):
+            duration_s = float(integrate_factors(faults, *np.transpose(parcel.segments)).sum())
         if parcel.bits > rate_bps * (duration_s + TIME_TOLERANCE_S):
-            self._report_parcel("rate-exceeded", parcel, "exceeds its contact's rate")
+            self._report_parcel("rate-exceeded", parcel, "exceeds its contact's true rate")
         return float(end_s + light_s - TIME_TOLERANCE_S)
 
     def _add_parcel(self, parcel: ParcelSent, arrival_s: float) -> None:

@@ -28,6 +28,7 @@ from orbital_rebalancer.checker.inventory import Inventory
 from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.leases import LeaseCheck
 from orbital_rebalancer.checker.links import check_links
+from orbital_rebalancer.checker.measured_rates import check_measured_rates
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.processors import (
     check_processors,
@@ -80,7 +81,9 @@ class Replay:
         self._rates = RecordedRates(log, history)
         self._bursts = BurstCheck(scenario, log.satellite_count, findings)
         is_lost = self._bursts.is_downlink_lost
-        self._bundles = BundleCheck(log, history, contacts, nominal_ratio, is_lost, findings)
+        self._bundles = BundleCheck(
+            log, history, contacts, nominal_ratio, self._rates, is_lost, findings
+        )
         overhead_s = scenario.ground.round_overhead_s
         self._leases = LeaseCheck(log, history, self._bundles, overhead_s, findings)
         self._energy = EnergyCheck(
@@ -127,6 +130,7 @@ class Replay:
             check_links(
                 log, history, self._traffic, self._bundles.parcels, contacts, true_rates, findings
             )
+            check_measured_rates(log, history, true_rates, findings)
             self._bursts.check_run(history, self._bundles, contacts)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             check_training_charges(self._scenario, log, rates, findings)

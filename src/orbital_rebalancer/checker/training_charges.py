@@ -9,7 +9,7 @@ from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.records.log import RoundSpec
+from orbital_rebalancer.records.log import Commit, RoundSpec
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.work import CODEC_FLOPS
 from orbital_rebalancer.scenario.schema import Scenario
@@ -23,13 +23,19 @@ def check_training_charges(
     """Check each round's costs against its operations, and its TRAINING rows against its costs."""
     median_tiles_per_s = float(np.median(tiles_per_s))
     flop_s = compute_nominal_ratio(scenario, log) / scenario.get_satellite_flops(median_tiles_per_s)
+    slowest = tiles_per_s.copy()  # the lowest speeds that earlier reports have named
+    previous: Commit | None = None
     for epoch in log.epochs:
         plan, spec = epoch.plans[0], epoch.spec
+        for satellite, peer, factor in previous.get_measured_rates() if previous else ():
+            if satellite == peer and factor and 0 <= satellite < len(tiles_per_s):
+                slowest[satellite] = min(slowest[satellite], factor * tiles_per_s[satellite])
+        previous = epoch.commit
         if spec is None or plan.format_version < FIRST_FORMAT_WITH_WORK:
             continue
         for error in (
             _describe_wrong_costs(spec, flop_s * median_tiles_per_s),
-            _describe_long_training(spec, plan.schedule, tiles_per_s),
+            _describe_long_training(spec, plan.schedule, slowest),
         ):
             if error:
                 findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")

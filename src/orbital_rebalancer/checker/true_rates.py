@@ -29,6 +29,14 @@ def list_bounds_s(faults: Iterable[_Fault]) -> list[float]:
     return [fault.time_s + offset_s for fault in faults for offset_s in (0, fault.duration_s)]
 
 
+def integrate_factors(faults: list[_Fault], starts_s: FloatArray, ends_s: FloatArray) -> FloatArray:
+    """Return the integral of compute_factors over each interval."""
+    times_s = np.unique(np.clip(list_bounds_s(faults), starts_s.min(), ends_s.max()))
+    lost_s = np.append(0, (np.diff(times_s) * (1 - compute_factors(faults, times_s[:-1]))).cumsum())
+    before_s, until_s = (np.interp(bounds_s, times_s, lost_s) for bounds_s in (starts_s, ends_s))
+    return np.asarray(ends_s - starts_s - (until_s - before_s))
+
+
 class RecordedRates:
     """A fault counts if the log or any host has recorded it."""
 
@@ -45,9 +53,6 @@ class RecordedRates:
                 satellites = [node for node in fault.targets if node < log.satellite_count]
                 for satellite in satellites or range(log.satellite_count):
                     self._faults[fault.kind][satellite].append(fault)
-
-    def has_faults(self, kind: str) -> bool:
-        return bool(self._faults[kind])
 
     def list_faults(self, kind: str, first: int, second: int) -> list[_Fault]:
         """Return the faults of the link between two nodes, or of a satellite that is both."""
@@ -82,9 +87,5 @@ class RecordedRates:
             if len(group) and (
                 faults := self.list_faults(kind, int(firsts[group[0]]), int(seconds[group[0]]))
             ):
-                times_s = np.unique(np.clip(list_bounds_s(faults), 0, ends_s[group].max()))
-                lost_s = np.diff(times_s) * (1 - compute_factors(faults, times_s[:-1]))
-                totals_s = np.append(0, lost_s.cumsum())
-                durations_s[group] -= np.interp(ends_s[group], times_s, totals_s)
-                durations_s[group] += np.interp(starts_s[group], times_s, totals_s)
+                durations_s[group] = integrate_factors(faults, starts_s[group], ends_s[group])
         return durations_s

@@ -121,6 +121,11 @@ class FaultGate:
         factors = self._world.rates.get_link(source, target) if self._world else None
         return factors.get_factor(time_s) if factors else 1.0
 
+    def measure_processor(self, satellite: int, time_s: float) -> float:
+        """Return its true speed over the planned one."""
+        factors = self._world.rates.get_processor(satellite) if self._world else None
+        return factors.get_factor(time_s) if factors else 1.0
+
     def is_disk_full(self, effect: Effect) -> bool:
         """Whether a full_disk fault has begun when effect completes."""
         return self._full_from_s <= get_effect_time_s(effect)

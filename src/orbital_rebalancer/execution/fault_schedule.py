@@ -216,16 +216,15 @@ class FaultSchedule:
     def _advance_outages(
         self, previous_s: float, start_s: float, deadline_s: float, boundary: Boundary
     ) -> None:
-        """Outages follow from the times of the two boundaries alone, so none is kept."""
+        """Outages follow from the times of the boundaries alone, so none is kept.
+
+        They stay armed up to the latest deadline: a deposed leader's plan may still be running.
+        """
         if self._outages is None:
             return
-        begun_s, self._outages_begun_s = (
-            self._outages_begun_s,
-            max(self._outages_begun_s, deadline_s),
-        )
-        for key, fault in self._outages.iterate_faults(
-            min(begun_s, previous_s, start_s), deadline_s
-        ):
+        begun_s = self._outages_begun_s
+        self._outages_begun_s = end_s = max(begun_s, deadline_s)
+        for key, fault in self._outages.iterate_faults(min(begun_s, previous_s, start_s), end_s):
             if fault.time_s > begun_s:
                 boundary.begun.append(_build_event(key, fault))
             satellites = self._list_local_targets(fault)

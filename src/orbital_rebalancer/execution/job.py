@@ -16,7 +16,7 @@ from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.execution.bursts import BitFlips, LinkBursts, SatelliteOutages
 from orbital_rebalancer.execution.fault_gate import FaultGate, TrueWorld
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
-from orbital_rebalancer.execution.throttle import measure_training
+from orbital_rebalancer.execution.throttle import count_finished_samples
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -183,7 +183,10 @@ class Job:
             return config
         speed = float(self.world.tiles_per_s[satellite])
         return replace(
-            config, measure_training=partial(measure_training, factors, speed, self._compute_cost)
+            config,
+            count_finished_samples=partial(
+                count_finished_samples, factors, speed, self._compute_cost
+            ),
         )
 
     def _compute_cost(self, recipe: Recipe) -> RoundCost:
@@ -245,5 +248,6 @@ class Job:
             read_clock_s=time.perf_counter,
             route_bundle=partial(route_bundle, self.world),
             read_contact=self.world.contacts.get_row,
+            get_link_factors=self.true_world.rates.get_link,
             downlink_end_s=find_ground_end_s(self.world, is_uplink=False),
         )

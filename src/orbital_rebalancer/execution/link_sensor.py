@@ -18,7 +18,10 @@ class LinkSensor:
         self._read_count = 0
 
     def measure_links(self, gate: FaultGate, time_s: float) -> dict[int, float]:
-        """Return by peer the true rate over the planned one, if it is less. 0 means no carrier."""
+        """Return by peer the true rate over the planned one, if it is less. 0 means no carrier.
+
+        The satellite's own index stands for its processor.
+        """
         if len(rows := self._read_contacts(self._read_count)):
             self._read_count += len(rows)
             rows = rows[rows["target"] == self._satellite]
@@ -26,4 +29,5 @@ class LinkSensor:
         rows = self._inbound_rows
         peers = rows["source"][(rows["start_s"] <= time_s) & (time_s <= rows["end_s"])].tolist()
         factors = {peer: gate.measure_link(peer, self._satellite, time_s) for peer in sorted(peers)}
+        factors[self._satellite] = gate.measure_processor(self._satellite, time_s)
         return {peer: factor for peer, factor in factors.items() if factor < 1}

@@ -6,6 +6,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.protocol.measured_rates import ExpiringRates, update_slow_rates
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.retention import (
     build_retained,
@@ -66,6 +67,7 @@ class CommittedState:
     has_trained: BoolArray | None = None
     dead_links: ExpiringLinks = ()
     """Those on which a satellite has last sensed no carrier."""
+    slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
 
@@ -141,6 +143,12 @@ class CommittedState:
             dead_links=update_dead_links(
                 self.dead_links, commit.reported, commit.missed_hops, commit.time_s
             ),
+            slow_rates=update_slow_rates(
+                self.slow_rates,
+                commit.reported,
+                commit.get_measured_rates(),
+                (plan.schedule.start_s, commit.time_s),
+            ),
             moved_tile_count=self.moved_tile_count + moved_tile_count,
             spent_wh=self.spent_wh + commit.energy_wh + commit.bundle_energy_wh,
             planner_state=plan.schedule.planner_state,
@@ -205,6 +213,7 @@ class CommittedState:
             silent=self.suspects,
             unconfirmed=tuple(np.flatnonzero(self.silent & ~self.suspects).tolist()),
             failed_links=tuple(link[:2] for link in self.failed_links + self.dead_links),
+            slow_rates=tuple(rate for rate, _ in self.slow_rates),
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
             open_transfers=self.ledger.transfers,

@@ -11,6 +11,7 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.measured_rates import collect_measured_rates, update_slow_rates
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.protocol.retention import list_returns
 from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures, update_dead_links
@@ -122,8 +123,13 @@ class EpochOutcome:
         dead_links = update_dead_links(
             self._committed.dead_links, self.get_reported(), self._missed_hops.values(), time_s
         )
+        measured = collect_measured_rates(self.total.reports.values())
+        slow_rates = update_slow_rates(
+            self._committed.slow_rates, self.get_reported(), measured, (time_s, time_s)
+        )
         return msgspec.structs.replace(
             snapshot,
+            slow_rates=tuple(rate for rate, _ in slow_rates),
             epoch=self.plans[0].epoch,  # abandoned forks may have used the numbers before it
             time_s=time_s,
             levels_wh=charge.levels_wh,
@@ -256,6 +262,7 @@ class EpochOutcome:
             **self._compute_final_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
+            measured_rates=collect_measured_rates(self.total.reports.values()) or msgspec.UNSET,
             missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),
             silent=self._failures.silent,
             suspects=self._failures.suspects,

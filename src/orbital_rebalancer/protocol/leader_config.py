@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.true_rates import FactorProfile
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.model_server import ModelConfig
 from orbital_rebalancer.records.log import Genesis
@@ -35,3 +36,5 @@ class LeaderConfig:
     """Returns the CONTACT row with an index."""
     downlink_end_s: float
     """The contact or sunlight table lets no report arrive after this time."""
+    get_link_factors: Callable[[int, int], FactorProfile | None] = lambda *_: None
+    """Of the true rate between two nodes. Only the time service reads them, to time the parcels."""

@@ -26,22 +26,6 @@ MIN_RELEASED_PARAMETER_COUNT = 2**20
 """The update of a smaller model stays in memory until the next epoch."""
 
 
-class FinishedWork(NamedTuple):
-    """What a throttled processor has achieved by the end of its training interval."""
-
-    factor: float
-    """Its mean speed over the nominal one."""
-    max_sample_count: int
-
-    def limit_quotas(self, quotas: list[int], key: tuple[int, int, int]) -> list[int]:
-        """Return the finished samples of each class. They are a random subset, seeded by key."""
-        if self.max_sample_count >= sum(quotas):
-            return quotas
-        rng = np.random.default_rng([*key, *b"throttle"])
-        counts: list[int] = rng.multivariate_hypergeometric(quotas, self.max_sample_count).tolist()
-        return counts
-
-
 class Contribution(NamedTuple):
     """The update from ranges, which hold sample_counts tiles of each class."""
 
@@ -63,6 +47,15 @@ class Contribution(NamedTuple):
             return self
         result = self.recompute()
         return self._replace(update=result.update) if result.checksum == self.checksum else None
+
+
+def limit_quotas(quotas: list[int], sample_count: int, key: tuple[int, int, int]) -> list[int]:
+    """Return the classes' counts in a random subset of the samples, which key seeds."""
+    if sample_count >= sum(quotas):
+        return quotas
+    rng = np.random.default_rng([*key, *b"throttle"])
+    counts: list[int] = rng.multivariate_hypergeometric(quotas, sample_count).tolist()
+    return counts
 
 
 def train_round(

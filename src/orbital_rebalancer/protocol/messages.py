@@ -160,8 +160,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     unlisted_copies: Ranges = []
     """Without an archive, the tiles that it holds although the plan does not list them."""
     unused_allowance_wh: float = 0.0
-    processor_factor: float | None = None
-    """Its speed over the nominal one, if it was lower while the satellite trained."""
+    slow_rates: list[tuple[int, float]] = []
+    """(peer, true rate over the planned one) of its slow links. Its processor has its own index."""
 
 
 class ReportMessage(LinkMessage, frozen=True):

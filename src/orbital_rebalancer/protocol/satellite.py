@@ -46,7 +46,8 @@ from orbital_rebalancer.protocol.effects import (
     ShutDown,
     VerifyDisk,
 )
-from orbital_rebalancer.protocol.local_round import Contribution, FinishedWork, train_round
+from orbital_rebalancer.protocol.local_round import Contribution, limit_quotas, train_round
+from orbital_rebalancer.protocol.measured_rates import select_reported_rates
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -113,8 +114,8 @@ class SatelliteConfig:
     is_link_open: Callable[[Hop], bool]
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of client_round.compute_update."""
-    measure_training: Callable[[Recipe, float, float], FinishedWork | None] = lambda *_: None
-    """Returns what the processor has finished in a past interval, if it was throttled."""
+    count_finished_samples: Callable[[Recipe, float, float], int | None] = lambda *_: None
+    """For a past interval. It returns None unless the processor was throttled."""
     has_archive: bool = True
     read_stale_releases: Callable[[], dict[int, Ranges]] = dict
     """Returns, by epoch, the tiles that their owners may have lost after reporting in or before it.
@@ -133,7 +134,6 @@ class EpochResult:
     contribution: Contribution | None = None
     has_diverged: bool = False
     refusals: dict[int, Admission] = field(default_factory=dict)
-    processor_factor: float | None = None
 
 
 class ListedTiles(NamedTuple):
@@ -257,9 +257,11 @@ class SatelliteMachine:
             yield from self._report_if_complete()
             return
         version, quotas = plan.header.model_version, execution.part.sample_counts
-        if work := config.measure_training(plan.header.round.recipe, start_s, end_s):
-            self._result.processor_factor = work.factor
-            quotas = work.limit_quotas(quotas, (config.seed, config.satellite, plan.tag.epoch))
+        finished_count = config.count_finished_samples(plan.header.round.recipe, start_s, end_s)
+        if finished_count is not None:
+            quotas = limit_quotas(
+                quotas, finished_count, (config.seed, self.satellite, self.tag.epoch)
+            )
         try:
             contribution = yield from train_round(
                 config.model,
@@ -637,14 +639,15 @@ class SatelliteMachine:
             yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
             # The report is the end of its hop, so it can name a link that has broken this sum.
             if factors := (yield MeasureLinks(execution.reduce_hop.end_s)):
-                execution.sum_relay.add_dead_links([peer for peer in factors if not factors[peer]])
-            report = (
-                (yield from self._build_report(execution)) if execution.part.is_collected else None
-            )
+                peers = (peer for peer in factors if not factors[peer] and peer != self.satellite)
+                execution.sum_relay.add_dead_links(list(peers))
+            report = None
+            if execution.part.is_collected:
+                report = yield from self._build_report(execution, factors)
             result.contribution = result.contribution and result.contribution.release_update()
             yield execution.sum_relay.build_report_send(report, update)
 
-    def _build_report(self, execution: Execution) -> Effects[NodeReport]:
+    def _build_report(self, execution: Execution, factors: dict[int, float]) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
         is_pinned = yield from self._pin_tiles(execution)
         yield from self._verify_tiles(execution.tiles.unverified, execution.reduce_hop.start_s)
@@ -673,7 +676,7 @@ class SatelliteMachine:
             rival=find_rival(self._account, execution.plan.header.start_s),
             unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
             unused_allowance_wh=compute_unused_allowance_wh(self._account, execution.plan.header),
-            processor_factor=result.processor_factor,
+            slow_rates=select_reported_rates(satellite, factors) if factors else [],
         )
 
     def _list_unlisted_copies(

@@ -28,7 +28,7 @@ from orbital_rebalancer.base.arrays import (
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.facts import FactRecord, Inventories
 from orbital_rebalancer.records.facts import StoppingLimits as StoppingLimits
-from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.schedule import MeasuredRate, Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.records.upgrade import build_version_1_recipe, upgrade_log_fields
@@ -193,6 +193,12 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The satellites with more losses or unlisted copies than their reports had room for."""
     unlisted_copies: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of copies that the plan did not list. They are retained from now."""
+    measured_rates: tuple[MeasuredRate, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The slow links and processors that the reports name, if any."""
+
+    def get_measured_rates(self) -> tuple[MeasuredRate, ...]:
+        return self.measured_rates or ()
+
     diverged_count: int | msgspec.UnsetType = msgspec.UNSET
     """Set by the ground if updates have diverged, so that a Finish is the next entry."""
 

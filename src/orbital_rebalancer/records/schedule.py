@@ -9,6 +9,9 @@ from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.transfers import OpenTransfers
 
+MeasuredRate = tuple[int, int, float]
+"""(node, node, true rate over the planned one) of a link. Equal nodes stand for a processor."""
+
 
 class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The committed state from which an epoch is planned.
@@ -64,6 +67,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, the missing tiles without an archive. They need storage if they come back."""
     possibly_leased: tuple[int, ...] = ()
     """The satellites that an epoch of an ended lease may still occupy. They would refuse a plan."""
+    slow_rates: tuple[MeasuredRate, ...] = ()
+    """What recent reports have measured."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

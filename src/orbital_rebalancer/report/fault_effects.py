@@ -5,7 +5,7 @@ A cost goes in equal shares to its most specific causes, such as the faults that
 that bore it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.report.run_data import RunData, get_active_duration
+from orbital_rebalancer.scenario.faults import FACTOR_COLUMN, FAULT_COLUMNS, RATE_FAULT_KINDS
 
 UNATTRIBUTED_KIND = "unattributed"
 
@@ -141,6 +142,20 @@ def list_fault_effects(run: RunData) -> list[FaultEffect]:
     if max((costs := table.get_row(-1)).values()) > 1e-9:
         effects.append(FaultEffect(None, UNATTRIBUTED_KIND, None, None, None, None, **costs))
     return effects
+
+
+def build_schedule(
+    run: RunData, effects: Sequence[FaultEffect]
+) -> tuple[tuple[str, ...], list[tuple[object, ...]]]:
+    """Return the columns and rows of a fault schedule with the run's faults."""
+    columns: tuple[str, ...] = FAULT_COLUMNS
+    if any(fault.kind in RATE_FAULT_KINDS for fault in run.faults):
+        columns += (FACTOR_COLUMN,)
+    rows = [
+        (*effect[: len(FAULT_COLUMNS)], fault.factor if fault.kind in RATE_FAULT_KINDS else None)
+        for fault, effect in zip(run.faults, effects, strict=False)
+    ]
+    return columns, [row[: len(columns)] for row in rows]
 
 
 def _add_epoch_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:

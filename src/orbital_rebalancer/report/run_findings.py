@@ -149,6 +149,7 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     else:
         forecast = f"{subject} is predicted to miss the target"
     has_faults = bool(run.faults or run.summary.get("unscheduled_fault_count"))
+    has_faults |= run.scenario.faults.has_seeded_faults
     forecast += " without faults" * has_faults
     if not run.summary["reached_target"]:
         return Finding(label, "Not known.", f"{forecast}. {advice}")
@@ -216,9 +217,15 @@ def _describe_lost_tiles(run: RunData) -> str:
 
 def describe_faults(run: RunData) -> str:
     """Return the totals of the table fault-effects."""
-    summary = run.summary
-    text = (
-        f"The run had {format_count(len(run.faults), 'scheduled fault')}. Recovery took "
+    summary, settings = run.summary, run.scenario.faults
+    text = f"The run had {format_count(len(run.faults), 'scheduled fault')}"
+    if settings.has_link_bursts:
+        text += (
+            f", and {100 * settings.contact_failure_share:g}% of the crosslinks and "
+            f"{100 * settings.ground_contact_failure_share:g}% of the ground passes were down"
+        )
+    text += (
+        ". Recovery took "
         f"{format_number(summary['recovery_s'])} s, and the rounds lack "
         f"{format_count(summary['missed_update_count'], 'update')}."
     )
@@ -260,8 +267,13 @@ def list_caveats(run: RunData, check: dict[str, Any] | None) -> list[str]:
             f"The machines had {format_count(fault_count, 'unscheduled fault')}, so the same seed "
             "may give another result."
         )
-    if run.faults:
+    if run.faults or scenario.faults.has_link_bursts:
         caveats.append(describe_faults(run))
+    if update_count := summary.get("corrupted_update_count"):
+        caveats.append(
+            f"The satellites repaired {summary['repaired_update_count']:,} of "
+            f"{format_count(update_count, 'corrupted update')}. Other errors were too small."
+        )
     caveats += explain_forecast_error(run) + compare_ground_training(run)
     if silent_count := len(summary["silent_satellites"]):
         caveats.append(f"{format_count(silent_count, 'satellite')} did not answer at the end.")

@@ -31,7 +31,7 @@ from orbital_rebalancer.report.content import (
     build_table,
     format_count,
 )
-from orbital_rebalancer.report.fault_effects import FaultEffect, list_fault_effects
+from orbital_rebalancer.report.fault_effects import FaultEffect, build_schedule, list_fault_effects
 from orbital_rebalancer.report.map_data import build_map_data, find_busiest_time
 from orbital_rebalancer.report.map_figure import draw_map
 from orbital_rebalancer.report.map_layout import (
@@ -56,7 +56,6 @@ from orbital_rebalancer.report.time_findings import (
 )
 from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
-from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 
 SECTION_TEXTS = {
     "accuracy": (
@@ -261,11 +260,7 @@ def _build_tables(
         "battery": [run_tables.build_energy_table(run), run_tables.build_battery_table(run)],
         "faults": [
             build_table("fault-effects", FaultEffect._fields, effects, is_expanded=bool(effects)),
-            build_table(
-                "faults",
-                FAULT_COLUMNS,
-                (row[: len(FAULT_COLUMNS)] for row in effects[: len(run.faults)]),
-            ),
+            build_table("faults", *build_schedule(run, effects)),
         ],
     }
 

@@ -10,6 +10,7 @@ from threadpoolctl import threadpool_limits
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.simulation.results import SeedResult, run_seed
 from orbital_rebalancer.simulation.starts.seed import FIRST_START_SEED, StartResult, run_start_seed
+from orbital_rebalancer.simulation.world_simulator import FIRST_WORLD_SEED
 
 MAX_SEED_COUNT = 10**6
 MAX_PRINTED_FAILURE_COUNT = 3
@@ -25,7 +26,7 @@ def parse_seed_range(text: str) -> range:
 
 
 def run_selected_seed(seed: int) -> SeedResult | StartResult:
-    return run_start_seed(seed) if seed >= FIRST_START_SEED else run_seed(seed)
+    return run_start_seed(seed) if FIRST_START_SEED <= seed < FIRST_WORLD_SEED else run_seed(seed)
 
 
 def run_seeds(

@@ -33,7 +33,7 @@ class AllowancePlanner:
 class AllowanceSatellite(SatelliteMachine):
     """Draws unplanned loads before it reports. A rewind of the plan draws the same ones."""
 
-    def _build_report(self, execution: Execution) -> Effects[NodeReport]:
+    def _build_report(self, execution: Execution, factors: dict[int, float]) -> Effects[NodeReport]:
         header = execution.plan.header
         if header.allowance_wh:
             start_s, end_s = header.start_s, execution.reduce_hop.end_s
@@ -44,4 +44,4 @@ class AllowanceSatellite(SatelliteMachine):
                 load = start_s + index * duration_s, start_s + (index + 1) * duration_s, power_w
                 if not (yield from self.debit_allowance(execution, load)):
                     break
-        return (yield from super()._build_report(execution))
+        return (yield from super()._build_report(execution, factors))

@@ -6,7 +6,6 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
-from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt, FaultTimeline
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
@@ -76,7 +75,7 @@ class OrbitSimulation(Simulation):
         self.has_barrier = self.rng.random() < 0.8
         if not self.has_barrier:
             self._rates |= dict.fromkeys(scheduled_kinds, 0.0)
-        self._schedule = FaultSchedule([], range(len(self.satellites)))
+        self._schedule = self.job.build_fault_schedule(range(len(self.satellites)), None)
         self._armed_tag, self._time_s, self._fault_end_s = Tag(0, 0, 0), 0.0, 0.0
         self._armed: list[Fault] = []
         self._gates: dict[int | None, FaultGate] = {}
@@ -141,7 +140,7 @@ class OrbitSimulation(Simulation):
 
     def build_gate(self, tag: Tag, satellite: int | None) -> FaultGate:
         if satellite not in self._gates:
-            self._gates[satellite] = FaultGate(self._armed, satellite, len(self.satellites))
+            self._gates[satellite] = self.job.build_gate(self._armed, satellite)
         return self._gates[satellite]
 
     def build_timeline(self) -> FaultTimeline:
@@ -174,19 +173,21 @@ class OrbitSimulation(Simulation):
             for kind, targets, includes_ground in templates
         ]
 
-    def _arm_faults(self, effect: BeginAttempt | AdvanceClock) -> set[int]:
+    def _list_plan_faults(self, effect: BeginAttempt | AdvanceClock) -> dict[str, Fault]:
         tag, faults = effect.tag, []
-        if tag.term < self._announced_term:
-            raise SimulatedCrashError  # a launcher tells it that it is deposed
         if isinstance(effect, BeginAttempt):
             faults = self._draw_long_faults(effect.plan.schedule)
             faults += self._draw_scheduled_faults(effect) if self.draw_fault("scheduled") else []
         self._fault_end_s = max([self._fault_end_s, *(fault.end_s for fault in faults)])
-        new_faults = {f"{tag.term}-{tag.epoch}-{index}": row for index, row in enumerate(faults)}
+        return {f"{tag.term}-{tag.epoch}-{index}": row for index, row in enumerate(faults)}
+
+    def _arm_faults(self, effect: BeginAttempt | AdvanceClock) -> set[int]:
+        if (tag := effect.tag).term < self._announced_term:
+            raise SimulatedCrashError  # a launcher tells it that it is deposed
         boundary = self._schedule.begin_attempt(
             tag.epoch,
             *effect.interval_s,
-            new_faults,
+            self._list_plan_faults(effect),
             effect.is_led_by_ground,
             effect.charged_until_s,
         )

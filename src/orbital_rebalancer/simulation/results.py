@@ -25,6 +25,7 @@ from orbital_rebalancer.simulation.storage_faults import (
     build_storage_simulation,
 )
 from orbital_rebalancer.simulation.strict_simulator import FIRST_STRICT_SEED, StrictOrbitSimulation
+from orbital_rebalancer.simulation.world_simulator import FIRST_WORLD_SEED, WorldSimulation
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,8 @@ def list_check_failures(check: CheckResult) -> list[str]:
 
 
 def _build_simulation(seed: int) -> Simulation:
+    if seed >= FIRST_WORLD_SEED:
+        return WorldSimulation(seed)
     if seed >= FIRST_STRICT_SEED:
         return StrictOrbitSimulation(seed)
     if seed >= FIRST_STORAGE_SEED:

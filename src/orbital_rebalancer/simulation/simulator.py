@@ -105,12 +105,12 @@ class Simulation:
         self, seed: int, job: Job | None = None, rates: dict[str, float] | None = None
     ) -> None:
         self.rng = Random(seed)
-        self.job = job or build_small_job(get_job_index(seed))
+        self.fault_counts: Counter[str] = Counter()
+        self.job = self._adapt_job(job or build_small_job(get_job_index(seed)))
         self._has_long_transfers = get_job_index(seed) >= JOB_COUNT
         self.network = Network(self.rng)
         self.log = MemoryLog()
         self.tensors = MemoryTensors()
-        self.fault_counts: Counter[str] = Counter()
         rates = rates or (FAULT_RATES if seed < FIRST_EXTENDED_SEED else EXTENDED_FAULT_RATES)
         self._rates = {kind: rate * self.rng.choice([0, 0.3, 1, 3]) for kind, rate in rates.items()}
         self._cut_links: set[tuple[int, int]] = set()
@@ -136,6 +136,9 @@ class Simulation:
         self.coordinators: list[SimulatedCoordinator] = []
         for node, segment in zip(self.satellites, segments, strict=True):
             node.disk.replace_files({get_segment_name(0): segment})
+
+    def _adapt_job(self, job: Job) -> Job:
+        return job
 
     def _build_planner(self) -> EpochPlanner:
         return self.job.planner

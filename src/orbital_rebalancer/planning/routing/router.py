@@ -110,7 +110,7 @@ class Router:
         links = links.select(links.is_crosslink(count) & (links.start_s > time_s))
         if not len(links.contact):
             return set()
-        mesh = get_links(self._world, time_s, time_s, state.failed_links)
+        mesh = get_links(self._world, time_s, time_s, state.failed_links, state.slow_rates)
         if state.leader is not None:
             mesh = mesh.select(mesh.is_crosslink(count))
         labels = label_components(mesh, node_count)
@@ -156,6 +156,6 @@ class Router:
     def _find_links(
         self, state: RoutingState, start_s: float, end_s: float, has_uplinks: bool = False
     ) -> Links:
-        links = get_links(self._world, start_s, end_s, state.failed_links)
+        links = get_links(self._world, start_s, end_s, state.failed_links, state.slow_rates)
         ends = links.target if has_uplinks else np.maximum(links.source, links.target)
         return links.select((ends < self._world.satellite_count) & (links.rate_bps > 0))

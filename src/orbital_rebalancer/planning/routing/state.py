@@ -5,7 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.planning.scheduling.forest import Forest
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import MeasuredRate, PlannerInput
 from orbital_rebalancer.records.transfers import OpenTransfers, count_transferred
 
 
@@ -26,6 +26,7 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     energy_budgets_wh: FloatArray
     """Energy that TILES hops may use, at any time in the window."""
     failed_links: tuple[tuple[int, int], ...]
+    slow_rates: tuple[MeasuredRate, ...] = ()
     epoch: int = 1
     bottlenecks: tuple[int, ...] = ()
     open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
@@ -53,6 +54,7 @@ def build_routing_state(
         free_tile_counts=free_tile_counts - received.sum(1),
         energy_budgets_wh=budgets_wh.clip(0),
         failed_links=snapshot.failed_links,
+        slow_rates=snapshot.slow_rates,
         epoch=snapshot.epoch,
         open_transfers=snapshot.open_transfers,
         leader=snapshot.leader,

@@ -53,6 +53,9 @@ class RoundDemand(NamedTuple):
     """Whether only the leading satellite trains or, on the ground, only those with an uplink."""
 
 
+MIN_PLANNED_FACTOR = 0.01
+
+
 class Candidate(NamedTuple):
     """A round with one particular deadline."""
 
@@ -88,9 +91,10 @@ class CandidateBuilder:
         self.training, self.search, self.demand, world = training, search, demand, search.world
         self.build_candidate, snapshot = cache(self._build_candidate), search.snapshot
         self.max_totals = np.minimum(snapshot.held_counts.sum(1), training.sample_limit)
-        self.median_tiles_per_s = float(np.median(world.tiles_per_s))
+        self._tiles_per_s = self._estimate_speeds()
+        self.median_tiles_per_s = float(np.median(self._tiles_per_s))
         self.sample_s = demand.cost.sample_cost / self.median_tiles_per_s
-        self.speed_shares = np.minimum(world.tiles_per_s / self.median_tiles_per_s, 1)
+        self.speed_shares = np.minimum(self._tiles_per_s / self.median_tiles_per_s, 1)
         self.batch_totals = np.clip(self.max_totals, 1, demand.min_sample_count)
         # A slow satellite takes part with a partial batch instead of delaying the deadline.
         self._min_totals = np.maximum(np.floor(self.batch_totals * self.speed_shares), 1)
@@ -110,8 +114,20 @@ class CandidateBuilder:
             self._required_share, self._slack_share = 0.0 if is_free else FIXED_SAMPLES_SHARE, 0.0
         self._holds_class = snapshot.held_counts > 0
 
+    def _estimate_speeds(self) -> FloatArray:
+        """Return each satellite's tiles_per_s, as the reports have measured it.
+
+        A processor that has all but stopped keeps its nominal speed. Its rounds then stay short,
+        and its reports show when it recovers.
+        """
+        speeds = self.search.world.tiles_per_s.copy()
+        for satellite, peer, factor in self.search.snapshot.slow_rates:
+            if satellite == peer and factor >= MIN_PLANNED_FACTOR:
+                speeds[satellite] *= factor
+        return speeds
+
     def compute_training_times(self, totals: FloatArray | IntArray) -> FloatArray:
-        return compute_work(self.demand.cost, totals) / self.search.world.tiles_per_s
+        return compute_work(self.demand.cost, totals) / self._tiles_per_s
 
     def compute_median_time(self, sample_count: float) -> float:
         """Return the time in which a satellite of median speed trains on sample_count samples."""
@@ -164,7 +180,7 @@ class CandidateBuilder:
         end_s = min(search.start_s + duration_s, search.world.contacts.end_s)
         forest = search.build_forest(end_s - self.demand.ground_s)
         affordable = self._compute_affordable_samples(forest)
-        totals = count_samples(self.demand.cost, forest.windows_s * search.world.tiles_per_s)
+        totals = count_samples(self.demand.cost, forest.windows_s * self._tiles_per_s)
         totals = np.minimum(np.minimum(totals, affordable), self.max_totals).astype(np.int64)
         trains = totals >= self._min_totals
         return_s = forest.deadline_s - forest.departures_s[: len(totals)]
@@ -194,4 +210,5 @@ class CandidateBuilder:
         end_s = np.where(forest.departures_s > -np.inf, forest.departures_s, forest.deadline_s)
         spare_wh = budget.compute_spare_energy(snapshot, end_s[:count], self._reserved_wh)
         spare_wh -= compute_radio_energy(self.search.world, forest.hops)
-        return count_samples(self.demand.cost, spare_wh / np.maximum(budget.sample_wh, 1e-18))
+        sample_wh = budget.sample_wh * (self.search.world.tiles_per_s / self._tiles_per_s)
+        return count_samples(self.demand.cost, spare_wh / np.maximum(sample_wh, 1e-18))

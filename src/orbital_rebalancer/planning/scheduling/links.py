@@ -10,7 +10,7 @@ from scipy.sparse.csgraph import connected_components
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, LOOPBACK_CONTACT, HopKind
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import MeasuredRate, PlannerInput
 
 ROUNDING_MARGIN_S = 1e-7
 """Added to every hop so that end_s - start_s >= bits / rate_bps holds in floating point."""
@@ -77,14 +77,31 @@ class Links(NamedTuple):
         return hops
 
 
+def _find_factors(links: Links, slow_rates: tuple[MeasuredRate, ...]) -> FloatArray:
+    firsts, seconds, factors = map(np.array, zip(*sorted(slow_rates), strict=True))
+    slow_keys = firsts << 32 | seconds
+    keys = np.minimum(links.source, links.target) << 32 | np.maximum(links.source, links.target)
+    rows = slow_keys.searchsorted(keys).clip(max=len(slow_keys) - 1)
+    return np.where(slow_keys[rows] == keys, factors[rows], 1.0)
+
+
 def get_links(
-    world: World, start_s: float, end_s: float, failed_links: tuple[tuple[int, int], ...] = ()
+    world: World,
+    start_s: float,
+    end_s: float,
+    failed_links: tuple[tuple[int, int], ...] = (),
+    slow_rates: tuple[MeasuredRate, ...] = (),
 ) -> Links:
-    """Return the contacts that overlap [start_s, end_s], without those of the failed pairs."""
+    """Return the contacts that overlap [start_s, end_s] at their measured rates.
+
+    Those of the failed pairs are left out.
+    """
     indices = world.contacts.get_overlapping(start_s, end_s)
     rows = world.contacts.rows.take(indices)
     nodes = (rows[name].astype(np.int64) for name in Links._fields[1:3])
     links = Links._make([indices, *nodes, *(rows[name].copy() for name in Links._fields[3:])])
+    if slow_rates:
+        links.rate_bps[:] *= _find_factors(links, slow_rates)
     if not failed_links:
         return links
     node_count = len(world.node_names)
@@ -110,7 +127,7 @@ def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s
 
     A leading satellite replaces the ground links with a loopback to node satellite_count.
     """
-    links = get_links(world, start_s, end_s, snapshot.failed_links)
+    links = get_links(world, start_s, end_s, snapshot.failed_links, snapshot.slow_rates)
     if snapshot.leader is None:
         return links
     ends = np.array([world.satellite_count, snapshot.leader])

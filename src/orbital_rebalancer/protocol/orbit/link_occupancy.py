@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.constellation.true_rates import FactorProfile
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Segments
 from orbital_rebalancer.records.arrays import HOP
 from orbital_rebalancer.records.schedule import Schedule
@@ -53,8 +54,13 @@ class LinkOccupancy:
         self._start_s = max(self._start_s, time_s)
         self._epochs = [epoch for epoch in self._epochs if epoch.deadline_s > time_s]
 
-    def find_transmission(self, parcel: Parcel, row: RecordArray) -> Transmission:
-        """Return the hop on the CONTACT row. A later plan can only delay it."""
+    def find_transmission(
+        self, parcel: Parcel, row: RecordArray, factors: FactorProfile | None = None
+    ) -> Transmission:
+        """Return the hop on the CONTACT row. A later plan can only delay it.
+
+        factors multiply the row's rate. The sender starts a hop that fits at the planned rate.
+        """
         contact = parcel.route[0]
         source, target, start_s, end_s, rate_bps, light_s = row.item()
         time_s, remaining_s = max(parcel.ready_s, start_s, self._start_s), parcel.bits / rate_bps
@@ -68,11 +74,13 @@ class LinkOccupancy:
         ]
         segments = []
         for busy_start_s, busy_end_s in [*sorted([*busy, *parcel.pauses]), (end_s, end_s)]:
-            if (finish_s := time_s + remaining_s) <= busy_start_s:
+            finish_s = factors.find_end_s(time_s, remaining_s) if factors else time_s + remaining_s
+            if finish_s <= busy_start_s:
                 segments.append((time_s, finish_s))
                 return Transmission(finish_s + light_s, source, target, segments, True)
             if time_s < busy_start_s:
                 segments.append((time_s, busy_start_s))
-                remaining_s -= busy_start_s - time_s
+                factor = factors.compute_mean(time_s, busy_start_s) if factors else 1
+                remaining_s -= factor * (busy_start_s - time_s)
             time_s = max(time_s, busy_end_s)
         return Transmission(end_s + light_s, source, target, segments, False)

@@ -139,9 +139,9 @@ class TimeService:
         return max((hop.due_s for hop in hops if hop.segments[0][0] < result_s), default=0.0)
 
     def _find_transmission(self, parcel: Parcel) -> Transmission:
-        return self._journal.occupancy.find_transmission(
-            parcel, self._config.read_contact(parcel.route[0])
-        )
+        row = self._config.read_contact(parcel.route[0])
+        factors = self._config.get_link_factors(*row.item()[:2])
+        return self._journal.occupancy.find_transmission(parcel, row, factors)
 
     def _inspect_nodes(self, nodes: Iterable[int]) -> Effects[effects.ClusterState]:
         """Bring the hosts to the present time, unless that can change nothing for nodes."""

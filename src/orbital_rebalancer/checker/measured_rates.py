@@ -1,0 +1,31 @@
+"""Checks that each rate in a commit was measured by a satellite whose report arrived."""
+
+import numpy as np
+
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.true_rates import RecordedRates, compute_factors, list_bounds_s
+
+
+def check_measured_rates(
+    log: LogReplay, history: History, rates: RecordedRates, findings: Findings
+) -> None:
+    """A factor must have been the true one at some time of its epoch."""
+    for epoch in log.epochs:
+        if (commit := epoch.commit) is None:
+            continue
+        start_s = epoch.plans[0].schedule.start_s
+        for first, second, factor in commit.get_measured_rates():
+            kind = "slow_processor" if first == second else "slow_link"
+            faults = rates.list_faults(kind, first, second)
+            times_s = np.clip([start_s, *list_bounds_s(faults)], start_s, commit.time_s)
+            is_true = np.abs(compute_factors(faults, times_s) - factor).min() < 1e-12
+            ends = (node for node in (first, second) if 0 <= node < log.satellite_count)
+            if not (is_true and any(commit.reported[node] for node in ends)):
+                findings.add_missing_evidence(
+                    "unreported-knowledge",
+                    f"epoch {epoch.number}: no delivered report can have measured the factor "
+                    f"{factor} between the nodes {first} and {second}",
+                    not is_true and history.has_gap_between(0, epoch.number),
+                )

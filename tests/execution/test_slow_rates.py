@@ -1,0 +1,137 @@
+"""Slow links and processors cost time until the reports have revealed them."""
+
+import numpy as np
+import pytest
+from checker.recording import get_codes
+from orbit_support import build_mesh_job
+from world_support import build_rate_fault, record_job
+
+from orbital_rebalancer.constellation.true_rates import FactorProfile, TrueRates
+from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.protocol.local_round import limit_quotas
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.history import ParcelSent, Trained
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.scenario.faults import Fault
+
+AGGREGATORS = ["ground", "orbit"]
+SATELLITES = (0, 1, 2, 3)
+
+
+def record_fault(directory, aggregator, *fault, **settings):
+    settings |= {"training.aggregator": aggregator, "training.horizon_s": 200}
+    return record_job(build_mesh_job(directory, **settings), [build_rate_fault(*fault)])
+
+
+def list_rounds(run, start_s, end_s):
+    """Return the plan and the commit of each epoch with a round in the interval."""
+    plans = {item.epoch: item for item in run.records if type(item) is Plan and not item.attempt}
+    return [
+        (plans[item.epoch], item)
+        for item in run.records
+        if type(item) is Commit and item.get_round() and start_s < item.time_s < end_s
+    ]
+
+
+def test_overlapping_factors_multiply():
+    rows = [(10, 30, 0.5), (20, 40, 0.5), (50, 60, 0.0)]
+    factors = FactorProfile(build_rate_fault("slow_link", (0,), *row) for row in rows)
+    assert [factors.get_factor(time_s) for time_s in (5, 10, 25, 30, 40)] == [1, 0.5, 0.25, 0.5, 1]
+    assert factors.compute_mean(0, 40) == 22.5 / 40
+    assert [factors.find_end_s(0, work_s) for work_s in (10, 16, 33.5)] == [10, 24, 61]
+
+
+@pytest.mark.parametrize(
+    ("targets", "includes_coordinator", "expected"),
+    [
+        ((0,), False, {(0, 1), (0, 2), (0, 3)}),
+        ((0, 1), False, {(0, 1)}),
+        ((0, 1, 2), False, {(0, 1), (0, 2), (1, 2)}),
+        ((1,), True, {(1, 3)}),
+        ((), True, {(0, 3), (1, 3), (2, 3)}),
+    ],
+)
+def test_targets_select_links(targets, includes_coordinator, expected):
+    rates = TrueRates([Fault(0, "slow_link", targets, includes_coordinator, 9, (), 0.5)], 3)
+    pairs = [(first, second) for second in range(4) for first in range(second)]
+    assert {pair for pair in pairs if rates.get_link(*pair[::-1])} == expected
+
+
+def test_finished_samples_keep_the_mix_of_classes():
+    counts = [limit_quotas([18, 2, 0], 5, (0, 0, epoch)) for epoch in range(1000)]
+    assert np.mean(counts, axis=0) == pytest.approx([4.5, 0.5, 0], abs=0.06)
+
+
+@pytest.mark.parametrize("aggregator", AGGREGATORS)
+def test_throttled_satellites_send_what_they_finished_and_then_get_time(tmp_path, aggregator):
+    run = record_fault(tmp_path, aggregator, "slow_processor", SATELLITES, 30, 120, 0.5)
+    assert run.check().violations == []
+    counts = [
+        commit.get_round().contributions["sample_count"] for _, commit in list_rounds(run, 30, 120)
+    ]
+    assert all(len(row) == 4 for row in counts)
+    assert 7 <= min(map(min, counts[:2])) < 16 == min(map(min, counts[2:]))
+    durations_s = [
+        [commit.time_s - plan.schedule.start_s for plan, commit in list_rounds(run, *interval_s)]
+        for interval_s in ((0, 30), (70, 120), (160, 200))
+    ]
+    assert np.mean(durations_s[1]) > 1.7 * np.mean(durations_s[0])
+    assert np.mean(durations_s[2]) == pytest.approx(np.mean(durations_s[0]), rel=0.1)
+
+
+def test_job_continues_after_all_processors_have_stopped(tmp_path):
+    run = record_fault(tmp_path, "orbit", "slow_processor", SATELLITES, 30, 100, 0.0)
+    assert run.check().violations == []
+    assert not [event for event in run.events if type(event) is Trained and 40 < event.end_s < 100]
+    assert len(list_rounds(run, 100, 150)) >= 3
+
+
+@pytest.mark.parametrize("aggregator", AGGREGATORS)
+def test_later_plans_use_the_measured_link_rate(tmp_path, aggregator):
+    run = record_fault(tmp_path, aggregator, "slow_link", SATELLITES, 30, 500, 0.25)
+    assert run.check().violations == []
+    rounds = list_rounds(run, 70, 200)
+    assert len(rounds) >= 8
+    for plan, commit in rounds:
+        assert len(commit.get_round().contributions) == 4
+        hops = plan.schedule.hops
+        hops = hops[
+            (np.maximum(hops["source"], hops["target"]) < 4) & (hops["kind"] == HopKind.REDUCE)
+        ]
+        assert (hops["bits"] / (hops["end_s"] - hops["start_s"])).max() == pytest.approx(
+            0.25e9, rel=0.01
+        )
+
+
+def test_parcel_on_a_slow_link_arrives_late(tmp_path):
+    run = record_fault(tmp_path, "orbit", "slow_link", (2, 3, 4, 5), 0, 500, 0.1)
+    assert run.check().violations == []
+    _, parcel = run.find_event(
+        ParcelSent, lambda event: event.target >= 4 and event.tensor_byte_count
+    )
+    duration_s = sum(end_s - start_s for start_s, end_s in parcel.segments)
+    assert parcel.bits / duration_s == pytest.approx(0.1e9)
+    run.edit_event(parcel, bits=2 * parcel.bits)
+    assert "rate-exceeded" in get_codes(run.check())
+
+
+def test_check_finds_a_hop_at_the_planned_rate(tmp_path, monkeypatch):
+    monkeypatch.setattr(FaultGate, "_is_late", lambda *_: False)
+    run = record_fault(tmp_path, "ground", "slow_link", SATELLITES, 30, 100, 0.5)
+    assert get_codes(run.check()) == {"rate-exceeded"}
+
+
+def test_check_finds_training_at_the_planned_speed(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "orbital_rebalancer.protocol.satellite.limit_quotas", lambda quotas, *_: quotas
+    )
+    run = record_fault(tmp_path, "ground", "slow_processor", (1,), 30, 100, 0.9)
+    assert get_codes(run.check()) == {"training-too-fast"}
+
+
+@pytest.mark.parametrize("rate", [(1, 1, 0.25), (2, 2, 0.5), (1, 2, 0.5)])
+def test_check_finds_a_rate_that_no_report_measured(tmp_path, rate):
+    run = record_fault(tmp_path, "ground", "slow_processor", (1,), 30, 100, 0.5)
+    _, commit = run.find_commit(lambda commit: commit.measured_rates == ((1, 1, 0.5),))
+    run.edit_record(commit, measured_rates=(rate,))
+    assert "unreported-knowledge" in get_codes(run.check())
