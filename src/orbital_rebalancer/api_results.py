@@ -44,6 +44,11 @@ class PlanResult:
         return _build_frame(self.summary["algorithms"])
 
     @property
+    def alternatives(self) -> "DataFrame":
+        """The candidates that the planner has compared, with their predicted times."""
+        return _build_frame(self.summary["alternatives"])
+
+    @property
     def energy_curve(self) -> "DataFrame":
         """Predicted mission time against training.energy_budget_wh."""
         return _build_frame(self.summary["energy_curve"])

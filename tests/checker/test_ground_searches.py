@@ -7,7 +7,7 @@ import pytest
 from checker.recording import get_codes
 from msgspec.structs import replace
 
-from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.planning import review, strategy
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
@@ -19,13 +19,13 @@ SETTINGS = {"planner.policy": "none", "planner.planning_s": PLANNING_S}
 @pytest.fixture
 def frequent_reviews(monkeypatch):
     """Make a search due whenever none is pending."""
-    review_decision = strategy.Strategy.review_decision
 
-    def force_review(self, snapshot, state):
+    def force_review(planner, snapshot, state):
         state.review_progress = 0.0
-        review_decision(self, snapshot, state)
+        state.decision = replace(state.decision, expiry_s=0.0)
+        review.review_decision(planner, snapshot, state)
 
-    monkeypatch.setattr(strategy.Strategy, "review_decision", force_review)
+    monkeypatch.setattr("orbital_rebalancer.planning.planner.review_decision", force_review)
 
 
 def run_epochs(epoch_count, overrides=None):
@@ -65,7 +65,7 @@ def test_search_that_outlasts_the_horizon_commits_no_round(aggregator, planning_
 
 def test_restarted_planner_waits_for_the_rest_of_a_measured_search(monkeypatch):
     clock = SimpleNamespace(perf_counter=itertools.count(step=500.0).__next__)
-    monkeypatch.setattr(strategy, "time", clock)
+    monkeypatch.setattr(review, "time", clock)
     settings = SETTINGS | {"planner.planning_s": "measured", "training.aggregator": "ground"}
     first, restarted = (
         build_custom_job(settings | {"training.horizon_s": horizon_s}).planner

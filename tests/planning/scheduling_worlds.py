@@ -11,6 +11,7 @@ from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.selection import Selection
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
 from orbital_rebalancer.prediction.predictor import build_predictor
@@ -77,6 +78,13 @@ def build_planner(scenario, world, label_counts):
     label_counts = np.asarray(label_counts, np.int64)
     names = [f"class{index}" for index in range(label_counts.shape[1])]
     return Planner(scenario, world, label_counts, names, build_profile(scenario, len(names)))
+
+
+def decide(planner, snapshot, state):
+    """Return the decision at snapshot, and store its path in state."""
+    selection = Selection(planner, snapshot, state)
+    state.path = selection.best.proposal.path
+    return selection.build_decision()
 
 
 def build_shard_counts(satellite_count, class_count=10, tile_count=20000):

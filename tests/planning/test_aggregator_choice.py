@@ -12,7 +12,7 @@ from planning.scheduling_worlds import (
     connect_pairs,
     run_epochs,
 )
-from planning.test_search import AUTO, decide_first
+from planning.test_search import AUTO, decide_first, estimate_first
 
 from orbital_rebalancer.planning.snapshots import advance_snapshot, delay_snapshot
 
@@ -24,7 +24,7 @@ ONE_SATELLITE_COUNTS = np.full((1, 10), 2000)
 def predict_lease(pass_end_s):
     """Return the outcome of one leading satellite whose second pass starts at 3,000 s."""
     contacts = connect_pairs([(1, 0)], 0, pass_end_s) + connect_pairs([(1, 0)], 3000)
-    return decide_first(*build_table_world(1, contacts, ORBIT), ONE_SATELLITE_COUNTS).outcome
+    return estimate_first(*build_table_world(1, contacts, ORBIT), ONE_SATELLITE_COUNTS)
 
 
 def list_leaders_after_stall(overrides, stall_s):
@@ -75,11 +75,6 @@ def test_a_stalled_lease_returns_to_the_ground_and_is_not_granted_again():
 
 def test_a_stalled_lease_stays_if_the_ground_is_even_slower():
     assert None not in list_leaders_after_stall({"ground.round_overhead_s": 250}, 60)
-
-
-def test_a_stalled_lease_stays_if_ground_rounds_would_outlast_a_pass():
-    overrides = {"ground.round_overhead_s": 5, "training.max_contact_wait_s": 4}
-    assert None not in list_leaders_after_stall(overrides, 60)
 
 
 def test_a_lease_after_the_first_round_waits_for_the_uplink_of_a_checkpoint():

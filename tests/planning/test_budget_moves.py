@@ -9,12 +9,11 @@ from planning.scheduling_worlds import build_planner, build_table_world, connect
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.planning.actions import Decision
-from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.planning.spending import compute_schedule_energy
-from orbital_rebalancer.planning.supply import explain_supply
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.scenario import loader
 
 OVERRIDES = """data.tiles_per_satellite=600 data.skew=hot_spot data.tile_bytes=27e6
@@ -44,7 +43,7 @@ def test_scaling_small_routes_keeps_the_affordable_tiles():
         0.45 * float(planner.redistributor.compute_plan_energy(plan).sum())
     )
     snapshot = planner.build_initial_snapshot()
-    reason = explain_supply(snapshot, LeaderPath(), "fedavgm", 0.0)
+    reason = MoveReason(**dict.fromkeys(MoveReason.__struct_fields__, 1))
     state = PlannerState(decision=Decision(reason=reason))
     scaled = planner.redistributor._fit_energy_budget(plan, snapshot, state)
     assert sum(route.tile_count for route in scaled.routes) == 4

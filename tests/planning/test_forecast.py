@@ -12,12 +12,18 @@ from planning.scheduling_worlds import (
     build_table_world,
     build_walker_case,
     connect_pairs,
+    decide,
 )
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.actions import Action
 from orbital_rebalancer.planning.explain import explain_plan
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.forecast import (
+    forecast_candidate,
+    forecast_run,
+    select_first_decision,
+)
+from orbital_rebalancer.planning.pace import Pace
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 
@@ -93,23 +99,18 @@ def test_forecast_without_a_downlink_is_infeasible():
         forecast_case(scenario, world, np.full((1, 10), 100))
 
 
-@pytest.mark.parametrize(
-    ("reached_count", "options", "expected_count"),
-    [(4, {}, 7), (1, {}, 6), (4, {"max_epoch_count": 2}, 2)],
-)
-def test_forecast_schedules_only_what_its_work_limit_allows(
-    monkeypatch, reached_count, options, expected_count
-):
-    monkeypatch.setattr("orbital_rebalancer.planning.forecast.MAX_HOP_COUNT", 56)
-    contacts = connect_pairs([(4, satellite) for satellite in range(reached_count)])
-    scenario, world = build_table_world(4, contacts)
-    arguments = scenario, world, np.full((4, 10), 20000), CLASS_NAMES, build_profile(scenario)
-    forecast = forecast_run(Planner(*arguments), **options)
-    assert forecast.phases[0].round_count == expected_count < forecast.round_count
+@pytest.mark.parametrize("max_epoch_count", [2, 5])
+def test_forecast_schedules_only_what_its_work_limit_allows(max_epoch_count):
+    scenario, world = build_table_world(4, connect_pairs([(4, index) for index in range(4)]))
+    planner = build_planner(scenario, world, np.full((4, 10), 20000))
+    candidate = select_first_decision(planner, max_epoch_count).best
+    forecast = forecast_candidate(candidate)
+    assert len(candidate.rollout.steps) == max_epoch_count
+    assert forecast.phases[0].round_count < forecast.round_count
+    assert forecast.mission_time_s == pytest.approx(forecast_run(planner).mission_time_s, rel=0.1)
 
 
-def test_policy_has_one_forecast_whether_it_is_chosen_or_an_alternative(monkeypatch):
-    monkeypatch.setattr("orbital_rebalancer.planning.forecast.MAX_HOP_COUNT", 56)
+def test_policy_has_one_forecast_whether_it_is_chosen_or_an_alternative():
     contacts = connect_pairs([(4, 0)], 0, 30) + connect_pairs([(4, 0)], 200)
     forecasts = [
         explain_plan(
@@ -211,9 +212,9 @@ def test_overdue_lease_ends_only_if_the_budget_covers_the_ground_plan(budget_wh,
     planner = build_mesh_planner(overrides, 2e9)
     snapshot = replace(planner.build_initial_snapshot(), time_s=5000.0, leader=0)
     state = planner.restore_state(snapshot)
-    state.decision = replace(state.decision, action=Action(is_in_orbit=True), due_s=100.0)
-    planner.strategy.review_decision(snapshot, state)
-    assert (state.pending_decision or state.decision).ends_lease == expected
+    state.pace = Pace(observed_s=(0.0, 5000.0), delays_s=(0.0, 5000.0))
+    state.decision = replace(state.decision, action=Action(is_in_orbit=True))
+    assert decide(planner, snapshot, state).ends_lease == expected
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
@@ -221,8 +222,7 @@ def test_search_under_a_budget_includes_the_energy_of_slow_ground_links(aggregat
     def predict_energy_wh(downlink_bps):
         overrides = {"training.aggregator": aggregator, "training.energy_budget_wh": 1e6}
         planner = build_mesh_planner(overrides, downlink_bps)
-        snapshot = planner.build_initial_snapshot()
-        decision = planner.strategy.decide(snapshot, planner.restore_state(snapshot))
+        decision = select_first_decision(planner).best.proposal.decision
         return decision.outcome.energy_wh, forecast_run(planner)
 
     energy_wh, forecast = predict_energy_wh(5e6)

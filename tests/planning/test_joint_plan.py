@@ -11,6 +11,7 @@ from planning.scheduling_worlds import (
     build_table_world,
     build_walker_case,
     connect_pairs,
+    decide,
     run_epochs,
 )
 
@@ -177,7 +178,7 @@ def test_contact_table_replaces_the_ground_rates_in_restorations_and_searches():
         schedule = RestorationPlanner(scenario, world, 0.0).schedule_epoch(damaged)
         leased = msgspec.structs.replace(snapshot, time_s=20.0, leader=0)
         state = planner.restore_state(leased)
-        action = planner.strategy.decide(leased, state).action
+        action = decide(planner, leased, state).action
         model = planner.strategy.build_model(leased, state, True, 100.0)
         return schedule.deadline_s, model.predict_outcome(action).time_s
 

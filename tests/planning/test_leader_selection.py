@@ -25,8 +25,9 @@ def select_first_leader(outbound_bps, light_s, gateway):
 
 
 @pytest.mark.parametrize(("outbound_bps", "light_s"), SLOW_LINK_CASES)
-def test_slow_transmitter_or_distant_satellite_gets_no_lease(outbound_bps, light_s):
-    assert select_first_leader(outbound_bps, light_s, gateway=5) == 1
+@pytest.mark.parametrize("gateway", [5, 0])
+def test_slow_transmitter_or_distant_satellite_gets_no_lease(outbound_bps, light_s, gateway):
+    assert select_first_leader(outbound_bps, light_s, gateway) == 1
 
 
 def test_pair_with_slow_links_to_all_others_gets_no_lease():
@@ -94,8 +95,9 @@ def select_chain_leader(
     return planner.schedule_epoch(planner.build_initial_snapshot()).successor
 
 
-def test_satellite_behind_a_drained_relay_gets_no_lease(tmp_path):
-    assert select_chain_leader(tmp_path) in (2, 3)
+@pytest.mark.parametrize("last_downlink_bps", [1e9, 5e8])
+def test_satellite_behind_a_drained_relay_gets_no_lease(tmp_path, last_downlink_bps):
+    assert select_chain_leader(tmp_path, last_downlink_bps=last_downlink_bps) in (2, 3)
 
 
 def test_fast_satellite_that_needs_no_relay_gets_the_lease(tmp_path):

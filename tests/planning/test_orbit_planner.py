@@ -1,7 +1,6 @@
 """Leases, handovers, standbys and travelling tiles on hand-made contact tables."""
 
 from dataclasses import replace
-from functools import cache
 
 import msgspec
 import numpy as np
@@ -16,6 +15,7 @@ from planning.scheduling_worlds import (
 )
 
 from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.proposals import Proposer
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 ORBIT_LEADER = {
@@ -44,10 +44,11 @@ def run_until(scenario, world, label_counts, end_s):
     return schedules, snapshot
 
 
-@cache
-def run_sequential_contacts():
-    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
-    return run_until(scenario, world, 10000 * np.eye(3, dtype=int), 3300)
+@pytest.fixture
+def stock_as_only_move(monkeypatch):
+    """With a single leader, floors would serve as well."""
+    monkeypatch.setattr(Proposer, "list_moves", Proposer._list_stock)
+    monkeypatch.setattr(Proposer, "list_baselines", lambda *_: [])
 
 
 def test_lease_precedes_rounds_with_two_stable_standbys():
@@ -76,33 +77,23 @@ def test_leader_follows_the_larger_component():
     assert len(schedules[-1].training) == 4
 
 
+@pytest.mark.usefixtures("stock_as_only_move")
 def test_leader_collects_a_stock_from_satellites_that_never_meet():
-    schedules, snapshot = run_sequential_contacts()
+    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
+    schedules, snapshot = run_until(scenario, world, 10000 * np.eye(3, dtype=int), 3300)
     assert (snapshot.held_counts[0] >= 500).all()
     assert schedules[-1].sample_counts.any(0).all()
     for schedule in schedules:
         assert not len(schedule.transfers) or (schedule.plan_age_s >= 4 and schedule.move_reason)
 
 
+@pytest.mark.usefixtures("stock_as_only_move")
 def test_stock_that_lacks_most_classes_trains_only_rare_rounds():
     scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
     schedules, _ = run_until(scenario, world, 10000 * np.eye(3, dtype=int)[:, [0, 1, 2, 2]], 3300)
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
     assert 0 < (starts_s < 2900).sum() < 20
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
-
-
-@pytest.mark.parametrize(("stock_finish_s", "expected_leader"), [(95, 0), (85, 1)])
-def test_stock_must_save_a_tenth_of_the_time(monkeypatch, stock_finish_s, expected_leader):
-    def search_path(timeline, model, leader):
-        if model.subnets is None:
-            return LeaderPath((0,), (0,), 100)
-        return LeaderPath((0,), (1,), stock_finish_s, stock_count=500)
-
-    monkeypatch.setattr("orbital_rebalancer.planning.leadership.search_leader_path", search_path)
-    scenario, world = build_table_world(4, connect_pairs([(4, 0), (0, 1)]), PLANNED)
-    planner = build_planner(scenario, world, np.full((4, 3), 10000))
-    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == expected_leader
 
 
 def test_shifts_replace_replay_on_few_tiles():
@@ -117,7 +108,10 @@ def test_handover_is_refused_if_the_state_could_miss_the_contact():
     scenario, world = build_table_world(2, contacts, ORBIT_LEADER)
     planner = build_planner(scenario, world, np.full((2, 3), 10000))
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
-    path, leaders = LeaderPath((0, 100), (0, 1), slot_s=10), planner.strategy.leaders
+    path, leaders = (
+        LeaderPath((0, 100), (0, 1), slot_s=10, state_bits=3.6e9),
+        planner.strategy.leaders,
+    )
     assert [leaders.choose_successor(snapshot, path, end_s, 5) for end_s in (103, 116)] == [1, None]
 
 

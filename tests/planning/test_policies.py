@@ -13,6 +13,7 @@ from planning.scheduling_worlds import (
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.demand import Demand
+from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import (
@@ -21,6 +22,7 @@ from orbital_rebalancer.planning.policies.registry import (
     read_table_counts,
 )
 from orbital_rebalancer.planning.policies.table import write_move_table
+from orbital_rebalancer.planning.review import review_decision
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.records.arrays import TRANSFER
@@ -35,7 +37,7 @@ MESH = connect_pairs([(node, (node + step) % 20) for node in range(20) for step 
 def build_named_policy(name, counts=SHARDS):
     scenario = build_scenario({"planner.policy": name})
     table_counts = read_table_counts(scenario, SATELLITE_NAMES, CLASS_NAMES, counts)
-    return build_policy(scenario, counts, table_counts)
+    return build_policy(name, counts, table_counts)
 
 
 def run_policy(name, initial_counts=SHARDS, overrides=None):
@@ -43,11 +45,9 @@ def run_policy(name, initial_counts=SHARDS, overrides=None):
     overrides = {"planner.policy": name, "ground.round_overhead_s": 10} | (overrides or {})
     scenario, world = build_table_world(20, MESH + connect_pairs([(20, 0)]), overrides)
     router, held_counts, transfers = Router(world, scenario.data.tile_bytes), initial_counts, []
-    strategy, planner_state = (
-        build_planner(scenario, world, initial_counts).strategy,
-        PlannerState(),
-    )
-    strategy.review_decision(build_initial_snapshot(world, held_counts), planner_state)
+    planner, planner_state = build_planner(scenario, world, initial_counts), PlannerState()
+    review_decision(planner, build_initial_snapshot(world, held_counts), planner_state)
+    strategy = planner.strategy
     for start_s in np.arange(0.0, 6000, 100):
         state, demand = (
             build_state(held_counts, start_s, start_s + 100),
@@ -132,12 +132,12 @@ def test_planned_moves_more_than_a_small_quota_so_that_tiles_are_not_reused():
 
 
 def test_planned_moves_less_when_energy_costs_more():
-    counts = [
-        count_moved(
-            "planned", overrides={"energy.transmit_w": power_w, "training.model_bytes": 1e3}
-        )
-        for power_w in (6, 6000, 60_000)
-    ]
+    counts = []
+    for power_w in 6, 6000, 600_000:
+        overrides = {"energy.transmit_w": power_w, "training.model_bytes": 1e3}
+        overrides |= {"planner.policy": "planned", "ground.round_overhead_s": 10}
+        case = build_table_world(20, MESH + connect_pairs([(20, 0)]), overrides)
+        counts.append(forecast_run(build_planner(*case, SHARDS)).moved_tile_count)
     assert counts[0] > counts[1] > counts[2] == 0
 
 

@@ -14,11 +14,12 @@ from planning.scheduling_worlds import (
     build_walker_case,
     build_world,
     connect_pairs,
+    decide,
     run_epochs,
 )
 
 from orbital_rebalancer.planning.cost_model import STOCK, select_trainers
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.forecast import forecast_run, select_first_decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
@@ -43,7 +44,13 @@ WATER_ONLY_COUNTS = np.where(IS_WATER_ONLY[:, None], 20000 * (np.arange(10) == 9
 def decide_first(scenario, world, label_counts):
     planner = build_planner(scenario, world, label_counts)
     snapshot = planner.build_initial_snapshot()
-    return planner.strategy.decide(snapshot, planner.restore_state(snapshot))
+    return decide(planner, snapshot, planner.restore_state(snapshot))
+
+
+def estimate_first(scenario, world, label_counts):
+    """Return the cost model's outcome of the first decision."""
+    selection = select_first_decision(build_planner(scenario, world, label_counts))
+    return selection.best.proposal.decision.outcome
 
 
 def forecast_case(scenario, world, label_counts):
@@ -156,20 +163,6 @@ def test_tiles_that_travel_with_the_leader_count_for_its_lease():
     )
 
 
-@pytest.mark.parametrize(("finish_ratio", "keeps_stock"), [(0.5, True), (2, False)])
-def test_tiles_travel_with_the_leader_only_if_that_beats_moving_none(finish_ratio, keeps_stock):
-    planner = build_planner(*build_walker_case(AUTO | {"training.aggregator": "orbit"}))
-    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
-    state = planner.restore_state(snapshot)
-    finish_s = finish_ratio * planner.strategy.decide(snapshot, state).unmoved_s
-    state.path = msgspec.structs.replace(
-        state.path, stock_count=500.0, finish_s=finish_s, unmoved_finish_s=10 * finish_s
-    )
-    planner.strategy.review_decision(snapshot, state)
-    planner.strategy.review_decision(msgspec.structs.replace(snapshot, time_s=4.0), state)
-    assert bool(state.path.stock_count) == bool(state.supply_reason) == keeps_stock
-
-
 @pytest.mark.parametrize(("progress", "trainer_count"), [(0.9, 1), (1.1, 0)])
 def test_a_leader_with_a_stock_waits_for_a_long_absent_class_after_the_predicted_end(
     progress, trainer_count
@@ -179,7 +172,7 @@ def test_a_leader_with_a_stock_waits_for_a_long_absent_class_after_the_predicted
     planner = build_planner(*case, [[5000] * 9 + [0], [0] * 9 + [5000]])
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
     state = planner.restore_state(snapshot)
-    state.adopt_decision(planner.strategy.decide(snapshot, state), 0.0)
+    state.adopt_decision(decide(planner, snapshot, state), 0.0)
     state.path = msgspec.structs.replace(state.path, stock_count=500.0)
     state.progress, state.missed_progress = ProgressState(progress), (0.0,) * 9 + (0.3,)
     draft, _ = planner._draft_epoch(snapshot, msgspec.structs.replace(state, is_training=True))
@@ -214,9 +207,10 @@ def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress(
     overrides = AUTO | {"training.aggregator": "orbit", "planner.policy": "none"}
     label_counts = np.array([[5000] * 9 + [0], [0] * 9 + [5000]])
     case = build_table_world(2, contacts, overrides | {"training.target_accuracy": 0.85})
-    schedules, _ = run_epochs(*case, label_counts, 115)
-    assert schedules[-1].deadline_s > 300
-    assert not any(len(epoch.training) for epoch in schedules if 226 < epoch.deadline_s < 300)
+    schedules, snapshots = run_epochs(*case, label_counts, 220)
+    assert decode_state(snapshots[-1]).progress.progress < 0.26
+    starts_s = [epoch.start_s for epoch in schedules if len(epoch.training)]
+    assert starts_s[-1] > 1.2 * starts_s[-2] > 200
 
 
 def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
@@ -228,7 +222,7 @@ def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
     assert 800 < forecast.phases[0].start_s < 850
 
 
-def test_a_fixed_policy_leads_from_orbit_if_ground_rounds_would_outlast_a_pass():
+def test_a_fixed_policy_gets_the_sooner_aggregator_if_ground_rounds_would_outlast_a_pass():
     overrides = {
         "planner.policy": "none",
         "training.aggregator": "auto",
@@ -240,8 +234,13 @@ def test_a_fixed_policy_leads_from_orbit_if_ground_rounds_would_outlast_a_pass()
         "ground.uplink_rate_bps": 100e3,
         "ground.terminal_count": 1,
     }
-    inputs = load_inputs(load_scenario(None, overrides))
-    assert decide_first(inputs.scenario, inputs.world, inputs.label_counts).action.is_in_orbit
+    times_s = {}
+    for aggregator in "auto", "ground", "orbit":
+        inputs = load_inputs(load_scenario(None, overrides | {"training.aggregator": aggregator}))
+        forecast = forecast_case(inputs.scenario, inputs.world, inputs.label_counts)
+        times_s[aggregator] = forecast.mission_time_s
+    assert times_s["ground"] > 10_000
+    assert times_s["auto"] <= 1.1 * min(times_s.values())
 
 
 def test_a_leader_does_not_train_alone_because_a_model_hop_outlasts_its_last_round():
@@ -253,7 +252,7 @@ def test_a_leader_does_not_train_alone_because_a_model_hop_outlasts_its_last_rou
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
     state = planner.restore_state(snapshot)
     state.round_s, state.path = 1.0, LeaderPath((0.0,), (0,), expiry_s=1e4)
-    state.adopt_decision(planner.strategy.decide(snapshot, state), 0.0)
+    state.adopt_decision(decide(planner, snapshot, state), 0.0)
     snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
     assert len(planner.schedule_epoch(snapshot).training) == 2
 
@@ -267,13 +266,14 @@ def test_a_round_does_not_wait_for_the_return_of_a_class_that_has_just_trained()
     assert next(epoch for epoch in schedules if epoch.deadline_s > 20).deadline_s < 30
 
 
-def test_the_first_move_needs_a_gain_above_the_error_of_the_cost_model():
-    counts, gains = np.where(np.arange(60)[:, None] < 18, WATER_ONLY_COUNTS[1], 2000), []
-    for tile_bytes in np.arange(5e8, 7e9, 2.5e8).tolist():
-        overrides = {"data.tile_bytes": tile_bytes, "data.storage_bytes": 1e16}
-        decision = decide_first(*build_walker_case(SLOW_ARITHMETIC | overrides)[:2], counts)
-        gains += [decision.unmoved_s / decision.outcome.time_s] if decision.reason else []
-    assert 1.05 < min(gains) < 1.1
+@pytest.mark.parametrize(("water_only_count", "has_move"), [(18, False), (30, True)])
+def test_the_first_move_needs_a_gain_above_the_error_of_a_roll_out(water_only_count, has_move):
+    counts = np.where(np.arange(60)[:, None] < water_only_count, WATER_ONLY_COUNTS[1], 2000)
+    case = build_walker_case(SLOW_ARITHMETIC | {"data.tile_bytes": 5e8, "data.storage_bytes": 1e16})
+    selection = select_first_decision(build_planner(*case[:2], counts))
+    unmoved, moved, *_ = selection.candidates
+    assert moved.arrival_s < unmoved.arrival_s
+    assert selection.best.proposal.has_move == has_move
 
 
 def test_a_leader_stops_training_long_after_the_predicted_end_until_it_gets_accuracies():

@@ -50,12 +50,6 @@ def list_local_step_indices(model):
     ]
 
 
-@pytest.mark.parametrize(("round_count", "expected_margin"), [(0, 0.2), (1, 0.5)])
-def test_a_lease_needs_a_margin_that_grows_after_the_first_round(round_count, expected_margin):
-    search = build_search(build_mesh_planner(AUTO), round_count)
-    assert compute_margin(search, Action(is_in_orbit=True)) == pytest.approx(expected_margin)
-
-
 def test_local_steps_need_a_margin_over_one_gradient():
     search = build_search(build_mesh_planner(GROUND, 8))
     index = list_local_step_indices(search.models[False])[0]
@@ -114,7 +108,8 @@ def test_a_subset_of_trainers_is_charged_for_its_relays():
 
 
 def test_the_cost_model_waits_for_an_absent_class():
-    assert decide_first(*build_late_class_case()).outcome.time_s > 550
+    search = build_search(build_planner(*build_late_class_case()), time_s=1000)
+    assert search.decide({}, False).outcome.time_s > 550
 
 
 def test_the_timeline_of_a_permanently_connected_fleet_ends_after_3000_seconds():

@@ -11,11 +11,7 @@ from planning.scheduling_worlds import (
 )
 from planning.test_search import AUTO, decide_first
 
-from orbital_rebalancer.planning.actions import Action, Decision
-from orbital_rebalancer.planning.cost_model import STOCK
 from orbital_rebalancer.planning.forecast import forecast_run
-from orbital_rebalancer.planning.leader_path import LeaderPath
-from orbital_rebalancer.planning.verification import verify_outcome
 
 PERMANENT_PAIRS = AUTO | {
     "constellation.planes": 3,
@@ -64,19 +60,18 @@ def test_stock_that_still_grows_at_the_end_of_the_timeline_is_predicted_to_be_co
     for index in range(1, 10):
         contacts += connect_pairs([(0, index)], 2000 * index - 1000, 2000 * index)
     overrides = AUTO | {"training.algorithm": "shampoo", "training.horizon_s": 2e5}
+    overrides |= {"training.aggregator": "orbit"}
     overrides |= {"training.tiles_per_s": 2, "training.target_accuracy": 0.85}
     planner = build_planner(*build_table_world(10, contacts, overrides), 5000 * np.eye(10))
-    snapshot = planner.build_initial_snapshot()
-    state = planner.restore_state(snapshot)
-    state.path = LeaderPath((0.0,), (0,), 9000.0, stock_count=600.0, is_stock_extrapolated=True)
-    model = planner.strategy.build_model(snapshot, state, True, 9000.0)
-    action = Action(is_in_orbit=True, sample_total=32.0, target_name=STOCK)
-    outcome = verify_outcome(model, Decision(action, model.predict_outcome(action)))
-    assert outcome.time_s == pytest.approx(17_000, rel=0.3)
+    forecast = forecast_run(planner)
+    assert forecast.reaches_target
+    assert 17_000 < forecast.mission_time_s < 30_000
 
 
 def test_forecast_of_rounds_that_outlast_a_pass_hardly_depends_on_its_work_limit():
-    planner = build_planner(*build_pair_case({"training.aggregator": "ground"}))
-    short, long = (forecast_run(planner, max_epoch_count=count) for count in (2, 30))
+    overrides = {"training.aggregator": "ground", "planner.policy": "none"}
+    overrides |= {"training.horizon_s": 4e5}
+    planner = build_planner(*build_pair_case(overrides))
+    short, long = (forecast_run(planner, max_epoch_count=count) for count in (40, 80))
     assert long.reaches_target
     assert short.mission_time_s == pytest.approx(long.mission_time_s, rel=0.25)

@@ -1,6 +1,7 @@
 """The `plan` command."""
 
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -78,6 +79,7 @@ def _print_plan(report: dict[str, Any]) -> None:
         ("policy", *columns, "algorithm", "leader"), map(_format_forecast, report["forecasts"])
     )
     _print_time_use(report)
+    _print_alternatives(report["alternatives"])
     if report["algorithms"]:
         best_s = min(row.mission_time_s for row in report["algorithms"])
         print("\nA rough estimate for each algorithm, if the whole job trained on one placement:")
@@ -90,12 +92,13 @@ def _print_plan(report: dict[str, Any]) -> None:
         )
     print("\nPredicted time against the moved share:")
     print_table(
-        ("policy", "share", "time (s)"),
+        ("policy", "share", "time (s)", "energy (Wh)"),
         (
             (
                 point["policy"],
                 f"{point['moved_share']:.2%}",
                 _format_time(point["mission_time_s"], point["reaches_target"]),
+                point["energy_wh"],
             )
             for point in report["curve"]
         ),
@@ -121,6 +124,29 @@ def _print_plan(report: dict[str, Any]) -> None:
         )
     if report["moves"]:
         _print_moves(report["moves"])
+
+
+def _print_alternatives(alternatives: Sequence[Any]) -> None:
+    print(
+        "\nThe planner has scheduled these candidates. The earliest wins, but a move must gain 5%:"
+    )
+    print_table(
+        ("leader", "algorithm", "move", "time (s)", "moved tiles", "energy (Wh)", "chosen"),
+        (
+            (
+                row.aggregator,
+                row.algorithm,
+                row.move,
+                _format_time(row.mission_time_s, row.reaches_target),
+                row.moved_tile_count,
+                row.energy_wh,
+                "yes" if row.is_chosen else "no",
+            )
+            for row in sorted(
+                alternatives, key=lambda row: (not row.reaches_target, row.mission_time_s)
+            )
+        ),
+    )
 
 
 def _print_time_use(report: dict[str, Any]) -> None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.planning.leader_path import PathRules
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.move_reason import MoveReason
@@ -84,8 +85,17 @@ class Decision(msgspec.Struct, frozen=True):
     """Set if moving saves time."""
     progress: float = 0.0
     """The job's progress at search_s."""
-    due_s: float = math.inf
-    """When the job should have ended at the latest, as the ground last predicted."""
     ends_lease: bool = False
-    """Whether the ground leads the rest of the job, because a lease has proved slow."""
+    """Whether the leading satellite gives its lease back, because the ground would be sooner."""
+    policy: str | None = None
+    """The fixed policy that states the demand, if "planned" has chosen one."""
+    path_rules: PathRules = PathRules()
+    milestones_s: tuple[float, ...] = ()
+    """When the roll-out completed each equal part of remaining_progress. Empty without one."""
+    reserved_wh: float = 0.0
+    """What a roll-out's moves leave for the lease, whose bundles only a real run debits."""
+    expiry_s: float = 0.0
+    """The end of the roll-out, if that has not reached the target."""
+    suspect_count: int = 0
+    """The suspects that the decision has left out."""
     search_s: float | None = None

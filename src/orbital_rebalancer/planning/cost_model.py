@@ -20,8 +20,6 @@ from orbital_rebalancer.planning.moves import estimate_delivery
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.snapshots import estimate_arrival
-from orbital_rebalancer.planning.stock import StockGrowth, predict_stock_growth
-from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import bind_held_counts
@@ -30,6 +28,7 @@ from orbital_rebalancer.records.lease_rules import CHECKPOINT_SHARE, FINAL_REPOR
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
+from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
 MIN_TRAINER_COUNT = 8
@@ -39,7 +38,7 @@ IDEAL = "ideal"
 """As Action.target_name: every satellite holds max_floor_counts, at once and at no cost."""
 
 STOCK = "stock"
-"""As Action.target_name: tiles travel with the leader, at the pace that its path predicts."""
+"""As Action.target_name: tiles travel with the leader. Only a roll-out predicts their time."""
 
 LENGTH_RATIOS = 0.69, 0.9, 1.11, 1.45
 """Equally likely ratios of a job's real to its predicted rounds: the middles of the quartiles."""
@@ -63,13 +62,13 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
     return np.asarray(order.argsort() < max(share * len(order), MIN_TRAINER_COUNT))
 
 
-def count_checkpoint_bits(scenario: Scenario) -> float:
-    return 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+def count_checkpoint_bits(scenario: Scenario, cost: RoundCost) -> float:
+    return 8 * scenario.training.model_bytes * cost.model_share * CHECKPOINT_SIZE_RATIO
 
 
-def count_final_bits(scenario: Scenario) -> float:
+def count_final_bits(scenario: Scenario, cost: RoundCost) -> float:
     """Return the size of two checkpoints, for a quick estimate. A third usually overlaps them."""
-    return 2 * count_checkpoint_bits(scenario)
+    return 2 * count_checkpoint_bits(scenario, cost)
 
 
 def count_distinct_tiles(
@@ -100,14 +99,6 @@ class CostModel:
     overrun: float
 
     def predict_outcome(self, action: Action) -> Outcome:
-        """Return the rest of the job under action. A stock has the time of the leader's path."""
-        if (path := self.cohorts.path) and action.target_name == STOCK:
-            ideal = self.roll_forward(action._replace(target_name=IDEAL))
-            time_s = max(path.finish_s - self.snapshot.time_s, ideal.time_s)
-            return ideal._replace(time_s=time_s, expected_s=time_s)
-        return self.roll_forward(action)
-
-    def roll_forward(self, action: Action) -> Outcome:
         """Roll the placement, the batteries and the progress forward, period by period."""
         option, start_s = self.options[action.option_index], self.snapshot.time_s
         (cost, _, server_s), path = option.demand[:3], self.cohorts.path
@@ -147,10 +138,7 @@ class CostModel:
 
         for period, (first_s, last_s) in enumerate(pairwise(self.cohorts.active_bounds_s.tolist())):
             duration_s, earlier_counts, unmoved_share = last_s - first_s, counts, 0.0
-            if action.target_name == STOCK:  # The members share it.
-                shares = self.stock_growth.counts[period] / self.cohorts.mean_size
-                counts = np.maximum(first_counts, shares)
-            elif last_s > self.planning_s and has_move and sums[-1][0] < remaining:
+            if last_s > self.planning_s and has_move and sums[-1][0] < remaining:
                 counts, energy_wh, time_share = self._predict_move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
                     delay_s = max(self.planning_s + round_s - first_s, 0)
@@ -227,16 +215,6 @@ class CostModel:
         """Per class: what each member of a typical cohort would hold if it had all the tiles."""
         return np.asarray(self.snapshot.held_counts.sum(0) / self.cohorts.mean_size)
 
-    @cached_property
-    def stock_growth(self) -> StockGrowth:
-        subnets, tile_bits = find_subnets(self.world), 8 * self.scenario.data.tile_bytes
-        return predict_stock_growth(self.cohorts, subnets, self.snapshot.held_counts, tile_bits)
-
-    @cached_property
-    def final_downlink_s(self) -> float:
-        """The link time of the final checkpoints of a leader in orbit."""
-        return count_final_bits(self.scenario) / self._rates_bps[2]
-
     def _estimate_ground_link_energy(
         self, action: Action, round_count: float, active_s: float
     ) -> float:
@@ -250,7 +228,7 @@ class CostModel:
         uplink_wh_per_bit = energy.receive_w.mean() / HOUR_S / uplink_bps
         downlink_wh_per_bit = energy.transmit_w.mean() / HOUR_S / downlink_bps
         if self.cohorts.path:
-            bits = model_bits * CHECKPOINT_SIZE_RATIO
+            bits = count_checkpoint_bits(self.scenario, self.options[0].demand.cost)
             # After 1 / CHECKPOINT_SHARE rounds, the count grows with the log of the rounds.
             due_count = math.log1p(CHECKPOINT_SHARE * round_count) / CHECKPOINT_SHARE
             link_count = ((timeline.downlink_bps > 0) & self.cohorts.is_member).sum(1).mean()
@@ -298,7 +276,9 @@ class CostModel:
         time_s += self.search_delay_s
         if self.cohorts.path is None:
             return time_s + (excess and self._final_gap_s)
-        downlink_s = self.final_downlink_s
+        downlink_s = (
+            count_final_bits(self.scenario, self.options[0].demand.cost) / self._rates_bps[2]
+        )
         contact_s = self._downlink_times_s[bounds_s[1:].searchsorted(time_s + downlink_s)]
         if contact_s > bounds_s[-1]:
             contact_s = bounds_s[-1] + self._final_gap_s

@@ -1,6 +1,5 @@
 """What `plan` reports: the chosen plan beside the alternatives."""
 
-import math
 import time
 from functools import partial
 from itertools import chain
@@ -8,15 +7,17 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.parallel import map_in_workers, start_call, start_map
-from orbital_rebalancer.planning.actions import Decision, Outcome
-from orbital_rebalancer.planning.forecast import Forecast, forecast_run
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.parallel import map_in_workers, start_map
+from orbital_rebalancer.planning.forecast import (
+    Forecast,
+    forecast_candidate,
+    forecast_run,
+    select_first_decision,
+)
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.snapshots import build_initial_snapshot
-from orbital_rebalancer.planning.verification import verify_outcome
-
-CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
-"""The floor policies on the curve, relative to the mean count of a satellite and class."""
+from orbital_rebalancer.planning.selection import Candidate
+from orbital_rebalancer.planning.strategy import BASELINE_POLICIES
 
 CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)
 """The budgets on the energy curve, relative to the energy of the chosen plan."""
@@ -36,7 +37,7 @@ class AlgorithmEstimate(msgspec.Struct, frozen=True):
 
 
 class EnergyPoint(msgspec.Struct, frozen=True):
-    """The chosen forecast, scaled as the cost model predicts for one training.energy_budget_wh."""
+    """The forecast under one training.energy_budget_wh."""
 
     energy_budget_wh: float | None
     energy_wh: float
@@ -44,11 +45,27 @@ class EnergyPoint(msgspec.Struct, frozen=True):
     reaches_target: bool
 
 
+class Alternative(msgspec.Struct, frozen=True):
+    """One candidate of the first decision. Unless reaches_target, its time is a lower bound."""
+
+    aggregator: str
+    algorithm: str
+    move: str
+    """A fixed policy, "stock", or "floors up to N"."""
+    mission_time_s: float
+    reaches_target: bool
+    moved_tile_count: int
+    energy_wh: float
+    is_chosen: bool
+
+
 class PlanExplanation(msgspec.Struct, frozen=True):
     """Forecasts of the scenario's policy and of its alternatives."""
 
     forecasts: dict[str, Forecast]
     """By policy. They include the scenario's, "none" and "full"."""
+    alternatives: tuple[Alternative, ...]
+    """The candidates that the scenario's policy has compared."""
     energy_curve: tuple[EnergyPoint, ...]
     """Ordered by energy_budget_wh. It ends with the chosen point."""
     algorithms: tuple[AlgorithmEstimate, ...]
@@ -61,59 +78,93 @@ def explain_plan(planner: Planner) -> PlanExplanation:
     scenario, policy = planner.scenario, planner.scenario.planner.policy
 
     def forecast_policy(name: str) -> Forecast:
-        variant = planner.build_variant(planner=replace(scenario.planner, policy=name))
-        return forecast_run(variant, has_details=name == policy)
+        return forecast_run(planner.build_variant(planner=replace(scenario.planner, policy=name)))
 
-    def predict_outcome(budget_wh: float | None) -> Outcome:
-        training = replace(scenario.training, energy_budget_wh=budget_wh)
-        strategy = planner.build_variant(training=training).strategy
-        snapshot = planner.build_initial_snapshot()
-        return strategy.predict_outcome(snapshot, planner.restore_state(snapshot))
-
-    def predict_budgets() -> list[Outcome]:
-        base = predict_outcome(scenario.training.energy_budget_wh)
-        budgets_wh = [share * base.energy_wh or None for share in CURVE_BUDGET_SHARES]
-        return [base, *map_in_workers(predict_outcome, budgets_wh, len(budgets_wh))]
-
-    mean_count = planner.initial_counts.mean()
-    floors = [f"floor:{math.ceil(share * mean_count)}" for share in CURVE_FLOOR_SHARES]
-    names = [name for name in ("full", *floors, "none") if name != policy]
-    with (
-        start_map(forecast_policy, names, len(names)) as other_forecasts,
-        start_call(predict_budgets) as await_outcomes,
-    ):
-        started_s, chosen = time.perf_counter(), forecast_policy(policy)
+    names = [name for name in (*BASELINE_POLICIES, "none") if name != policy]
+    with start_map(forecast_policy, names, len(names)) as other_forecasts:
+        started_s, selection = time.perf_counter(), select_first_decision(planner)
+        chosen = forecast_candidate(selection.best, selection.explain_move(), has_details=True)
         planning_wall_s = time.perf_counter() - started_s
-        tables = map_in_workers(partial(_compare_algorithms, planner, chosen), PLACEMENTS, 2)
+        shares = CURVE_BUDGET_SHARES if chosen.reaches_target and chosen.energy_wh else ()
+        budgets_wh = sorted(share * chosen.energy_wh for share in shares)
+        candidates = [
+            item
+            for item in selection.candidates
+            if item.rollout.steps or item in selection.required
+        ]
+        with (
+            start_map(partial(_forecast_budget, planner), budgets_wh, 3) as smaller_points,
+            start_map(partial(_compare_algorithms, planner, chosen), PLACEMENTS, 2) as tables,
+        ):
+            describe = partial(_describe_candidate, selection.best, chosen)
+            alternatives = map_in_workers(describe, candidates, len(candidates))
+            points = [*smaller_points, _build_point(scenario.training.energy_budget_wh, chosen)]
+            algorithms = tuple(chain(*tables))
         forecasts = dict(zip(names, other_forecasts, strict=True)) | {policy: chosen}
-        base, *outcomes = await_outcomes()
-    budget_wh, time_s = scenario.training.energy_budget_wh, chosen.mission_time_s
-    points = [EnergyPoint(budget_wh, chosen.energy_wh, time_s, chosen.reaches_target)]
-    for share, outcome in zip(CURVE_BUDGET_SHARES, outcomes, strict=True):
-        if chosen.reaches_target and base.energy_wh and outcome.time_s < math.inf:
-            ratio, slowdown = outcome.energy_wh / base.energy_wh, outcome.time_s / base.time_s
-            limit_wh, scheduled_wh = share * chosen.energy_wh, ratio * chosen.scheduled_wh
-            energy_wh = min(scheduled_wh + chosen.lease_energy.spent_wh, limit_wh)
-            fits = chosen.lease_energy.compute_min_budget(scheduled_wh) <= limit_wh
-            points.insert(0, EnergyPoint(limit_wh, energy_wh, max(slowdown, 1) * time_s, fits))
-    return PlanExplanation(forecasts, tuple(points), tuple(chain(*tables)), planning_wall_s)
+    return PlanExplanation(
+        forecasts, tuple(filter(None, alternatives)), tuple(points), algorithms, planning_wall_s
+    )
+
+
+def _build_point(budget_wh: float | None, forecast: Forecast) -> EnergyPoint:
+    time_s = forecast.mission_time_s
+    return EnergyPoint(budget_wh, forecast.energy_wh, time_s, forecast.reaches_target)
+
+
+def _forecast_budget(planner: Planner, budget_wh: float) -> EnergyPoint:
+    training = replace(planner.scenario.training, energy_budget_wh=budget_wh)
+    try:
+        return _build_point(budget_wh, forecast_run(planner.build_variant(training=training)))
+    except InfeasibleError:
+        return EnergyPoint(budget_wh, budget_wh, training.horizon_s, False)
+
+
+def _describe_candidate(
+    best: Candidate, chosen: Forecast, candidate: Candidate
+) -> Alternative | None:
+    """Complete the roll-out of candidate. Return None if it has no round."""
+    try:
+        forecast = chosen if candidate is best else forecast_candidate(candidate)
+    except InfeasibleError:
+        return None
+    strategy, (decision, _, has_move) = candidate.rollout.planner.strategy, candidate.proposal
+    if (move := strategy.get_policy_name(decision)) == "planned":
+        floors = f"floors up to {decision.reason.floor_count}" if decision.reason else "stock"
+        move = floors if has_move else "none"
+    return Alternative(
+        "orbit" if candidate.is_in_orbit else "ground",
+        strategy.get_option(decision.action).recipe.algorithm,
+        move,
+        forecast.mission_time_s,
+        forecast.reaches_target,
+        forecast.moved_tile_count,
+        forecast.energy_wh,
+        candidate is best,
+    )
 
 
 def _compare_algorithms(
     planner: Planner, chosen: Forecast, placement: str
 ) -> list[AlgorithmEstimate]:
+    """Return the cost model's estimates, scaled to the roll-out of the first."""
     # Without a predicted run there is no table, because the cost model would contradict it.
     if not chosen.reaches_target or (placement == "final" and not chosen.moved_tile_count):
         return []
     counts = planner.initial_counts if placement == "initial" else chosen.final_counts
-    snapshot, estimates = build_initial_snapshot(planner.world, counts), []
-    state = planner.restore_state(snapshot)
-    search = planner.strategy.build_search(snapshot, state, chosen.mission_time_s)
-    for action in search.list_unmoved_actions(is_in_orbit := chosen.aggregator == "orbit"):
-        decision = Decision(action, search.predict_outcome(action))
-        outcome = verify_outcome(search.models[is_in_orbit], decision)
-        if outcome.time_s <= planner.scenario.training.horizon_s:  # as in every forecast
-            names = planner.strategy.get_option(action).recipe.algorithm, placement
+    sections = {
+        "planner": replace(planner.scenario.planner, policy="none"),
+        "training": replace(planner.scenario.training, aggregator=chosen.aggregator),
+    }
+    scenario, names = replace(planner.scenario, **sections), planner.class_names
+    planner = Planner(scenario, planner.world, counts, names, planner.profile)
+    best, snapshot = select_first_decision(planner).best, planner.build_initial_snapshot()
+    search = planner.strategy.build_search(snapshot, planner.restore_state(snapshot), 0.0)
+    actions = search.list_unmoved_actions(best.is_in_orbit)
+    ratio, estimates = best.arrival_s / search.predict_outcome(actions[0]).time_s, []
+    for action in actions:
+        outcome = search.predict_outcome(action)
+        if (time_s := ratio * outcome.time_s) <= scenario.training.horizon_s:
+            labels = planner.strategy.get_option(action).recipe.algorithm, placement
             sizes = round(action.sample_total), round(outcome.round_count)
-            estimates.append(AlgorithmEstimate(*names, *sizes, outcome.round_s, outcome.time_s))
+            estimates.append(AlgorithmEstimate(*labels, *sizes, outcome.round_s, time_s))
     return estimates

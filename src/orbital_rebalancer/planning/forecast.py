@@ -1,46 +1,32 @@
-"""Predicts a whole run by rolling the planner forward, without training and without faults."""
+"""Predicts a whole run. It is the roll-out for which the planner takes its first decision."""
 
 import math
-from itertools import groupby
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
-from orbital_rebalancer.planning.actions import Decision, Outcome
-from orbital_rebalancer.planning.bundle_routing import route_bundle
-from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
+from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT, Rollout
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.selection import Candidate, Selection
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.progress import (
-    STREAK_LENGTH,
     ProgressState,
     estimate_remaining_progress,
 )
-from orbital_rebalancer.records.arrays import HOP, TRANSFER
+from orbital_rebalancer.records.arrays import TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
-from orbital_rebalancer.records.routes import RouteRequest
-from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 
-MAX_EPOCH_COUNT = 160
-MAX_HOP_COUNT = 150_000
-"""The work after which the rest of a run comes from the cost model instead of from schedules."""
-IDLE_EPOCH_RATIO = 4
-"""Including those without a round or a transfer, the epochs may be this many times as many."""
-SPLIT_HOP_COUNT = 2.5
-"""An epoch that reaches under half of the fleet counts as this many hops per satellite."""
-MAX_IDLE_EPOCH_COUNT = 2000
-"""Epochs for which the first round is awaited."""
 MIN_INTERVAL_RATIO = 1.35
 """A run takes other decisions than its forecast once it sees accuracies."""
 MAX_UNSAVED_SHARE = 0.2
@@ -83,7 +69,7 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     lease_energy: LeaseEnergy
     transfer_energy_wh: float
     moves: RecordArray
-    """TRANSFER rows of the scheduled epochs. The cost model predicts the rest."""
+    """TRANSFER rows."""
     move_details: tuple[MoveDetail, ...]
     """One for each row of moves, if they were requested."""
     move_reasons: tuple[MoveReason, ...]
@@ -93,48 +79,53 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     time_use: TimeUse
 
 
+def select_first_decision(planner: Planner, max_step_count: int = MAX_STEP_COUNT) -> Selection:
+    """Return the candidates of the run's first epoch. Raise InfeasibleError if it cannot start."""
+    snapshot = planner.build_initial_snapshot()
+    return Selection(planner, snapshot, planner.start_epoch(snapshot), False, max_step_count)
+
+
 def forecast_run(
-    planner: Planner, has_details: bool = False, max_epoch_count: int = MAX_EPOCH_COUNT
+    planner: Planner, has_details: bool = False, max_epoch_count: int = MAX_STEP_COUNT
 ) -> Forecast:
-    """Predict the run of planner's scenario. Raise InfeasibleError if it cannot start."""
-    scenario, world, training = planner.scenario, planner.world, planner.scenario.training
-    snapshots, schedules, stop_reason = _schedule_epochs(planner, max_epoch_count)
-    final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
-    progresses = np.maximum.accumulate([state.progress.progress for state in states])
+    """Predict the run of planner's scenario. Raise InfeasibleError if it cannot start.
 
-    def predict_end(progress: float) -> tuple[float, Outcome]:
-        """Return when a model with that progress is on the ground, and the unscheduled part."""
-        if (index := int(progresses.searchsorted(progress))) < len(snapshots):
-            times_s = [snapshot.time_s for snapshot in snapshots]
-            time_s = float(np.interp(progress, progresses, times_s))
-            return time_s + _predict_delivery(planner, snapshots[index]), Outcome(0.0)
-        if stop_reason:
-            return math.inf, Outcome(0.0)
-        state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
-        outcome, path = planner.strategy.predict_outcome(final, state), state.path
-        if final.leader is None:
-            return final.time_s + outcome.time_s, outcome
-        if path.stock_count and not path.is_stock_extrapolated:
-            # The path search has followed the tiles that travel with the leader to the job's end.
-            job_s = path.finish_s - schedules[0].deadline_s
-            outcome = outcome._replace(time_s=max(progress * job_s - final.time_s, 0))
-        return final.time_s + outcome.time_s + scenario.ground.round_overhead_s, outcome
+    A roll-out schedules at most about max_epoch_count epochs. A run uses the default.
+    """
+    selection = select_first_decision(planner, max_epoch_count)
+    return forecast_candidate(selection.best, selection.explain_move(), has_details)
 
-    predictor = planner.strategy.get_option(states[-1].decision.action).predictor
-    _, low, high = estimate_remaining_progress(predictor, ProgressState())
-    (time_s, rest), *bounds = map_in_workers(predict_end, [1.0, low, high], 3)
+
+def forecast_candidate(
+    candidate: Candidate, reason: MoveReason | None = None, has_details: bool = False
+) -> Forecast:
+    """Predict the run under a first decision. Raise InfeasibleError if it cannot start."""
+    time_s, rollout = candidate.arrival_s, candidate.rollout
+    planner, final, steps = rollout.planner, rollout.snapshots[-1], rollout.steps
+    world, training = planner.world, planner.scenario.training
+    stop_reason = None
+    if error := rollout.error:
+        if not (final.round_count or isinstance(error, EnergyBudgetError)):
+            raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if steps else error) from error
+        stop_reason = f"the run is predicted to stop early: {error}"
+    elif final.time_s >= training.horizon_s and rollout.progresses[-1] < 1:
+        stop_reason = "the horizon has passed"
+    predictor = planner.strategy.get_option(rollout.decision.action).predictor
+    _, *shares = estimate_remaining_progress(predictor, ProgressState())
+    bounds_s = [rollout.predict_arrival(share) for share in shares]
     end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
-    lease_end_s = end_s if time_s == end_s else min(final.time_s, end_s)
-    lease_energy = predict_lease_energy(planner, snapshots, schedules, rest, lease_end_s)
-    if time_s > end_s:
-        rest = _truncate_outcome(rest, end_s - final.time_s)
-    scheduled_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
+    lease_energy = predict_lease_energy(
+        rollout, end_s if time_s == end_s else min(final.time_s, end_s)
+    )
+    rest = rollout.predict_rest()
+    rest_share = min(max(end_s - final.time_s, 0) / max(rest.time_s, 1e-9), 1)
+    scheduled_wh = final.spent_wh + rest_share * rest.training_wh
     budget_wh = training.energy_budget_wh or math.inf
     min_budget_wh = lease_energy.compute_min_budget(scheduled_wh)
     missed = "the target is not predicted"
     if time_s > end_s == training.horizon_s:
         stop_reason = f"{missed} within training.horizon_s = {training.horizon_s:g}"
-        if (earliest_s := bounds[0][0]) < end_s:
+        if (earliest_s := bounds_s[0]) < end_s:
             stop_reason += f", although its 90% interval starts at {earliest_s:.0f} s"
     elif time_s > end_s and not stop_reason:
         stop_reason = (
@@ -142,17 +133,17 @@ def forecast_run(
         )
     elif min_budget_wh > budget_wh and (scheduled_wh > budget_wh or not stop_reason):
         stop_reason = f"{missed} within training.energy_budget_wh = {budget_wh:g}"
+        min_budget_wh = lease_energy.compute_min_budget(final.spent_wh + rest.training_wh)
         stop_reason += f": this plan needs {min_budget_wh:.4g} Wh"
     stop_reason = planner.profile.unreachable_reason or stop_reason
-    low_s, high_s = (min(bound_s, end_s) if stop_reason else bound_s for bound_s, _ in bounds)
-    rounds = [schedule for schedule in schedules if schedule.recipe]
-    trainer_count = sum(len(schedule.training) for schedule in rounds)
-    moving = [schedule for schedule in schedules if len(schedule.transfers)]
+    low_s, high_s = (min(bound_s, end_s) if stop_reason else bound_s for bound_s in bounds_s)
+    rounds = [step for step in steps if step.schedule.recipe]
+    trainer_count = sum(step.epoch_count * len(step.schedule.training) for step in rounds)
+    sample_count = sum(step.epoch_count * int(step.sample_totals.sum()) for step in rounds)
+    moving = [step.schedule for step in steps if len(step.schedule.transfers)]
+    moving = [replace(epoch, move_reason=reason) for epoch in moving] if reason else moving
     moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in moving)])
-    tile_hops = np.concatenate([np.zeros(0, HOP), *map(Schedule.select_tile_hops, moving)])
-    tile_count = int(moves["tile_count"].sum()) + round(rest.tile_count)
-    time_use = _split_time(planner, snapshots, schedules, end_s, is_delivered=time_s == end_s)
-    decision = states[min(1, len(schedules))].decision
+    time_use = _split_time(rollout, end_s, is_delivered=time_s == end_s)
     return Forecast(
         mission_time_s=end_s,
         interval_s=(
@@ -161,104 +152,44 @@ def forecast_run(
         ),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
-        round_count=len(rounds) + round(rest.round_count),
-        samples_per_round=sum(int(epoch.sample_counts.sum()) for epoch in rounds)
-        / max(trainer_count, 1),
-        trainers_per_round=trainer_count / max(len(rounds), 1),
+        round_count=final.round_count + round(rest_share * rest.round_count),
+        samples_per_round=sample_count / max(trainer_count, 1),
+        trainers_per_round=trainer_count / max(final.round_count, 1),
         phases=tuple(
-            Phase(algorithm, next(group).start_s, 1 + len(list(group)))
-            for algorithm, group in groupby(rounds, lambda epoch: epoch.get_recipe().algorithm)
+            Phase(step.schedule.get_recipe().algorithm, step.schedule.start_s, final.round_count)
+            for step in rounds[:1]
         ),
         aggregator="ground" if final.leader is None else "orbit",
-        moved_tile_count=tile_count,
-        moved_share=tile_count / int(planner.initial_counts.sum()),
-        moved_bits=float(tile_hops["bits"].sum()) + 8 * scenario.data.tile_bytes * rest.tile_count,
+        moved_tile_count=rollout.count_moved_tiles(),
+        moved_share=rollout.count_moved_tiles() / int(planner.initial_counts.sum()),
+        moved_bits=sum(float(epoch.select_tile_hops()["bits"].sum()) for epoch in moving),
         energy_wh=max(scheduled_wh, min(scheduled_wh + lease_energy.spent_wh, budget_wh)),
         scheduled_wh=scheduled_wh,
         lease_energy=lease_energy,
-        transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()) + rest.transfer_wh,
+        transfer_energy_wh=rollout.sum_transfer_energy(),
         moves=moves[moves["tile_count"] > 0],
         move_details=describe_transfers(world, moving if has_details else ()),
         move_reasons=tuple(filter(None, dict.fromkeys(epoch.move_reason for epoch in moving))),
         final_counts=final.held_counts,
-        limit=_name_limit(planner, final, decision, time_use),
+        limit=_name_limit(planner, final, rollout.decision, time_use),
         time_use=time_use,
     )
 
 
-def _schedule_epochs(
-    planner: Planner, max_epoch_count: int
-) -> tuple[list[PlannerInput], list[Schedule], str | None]:
-    """Return the snapshots, the schedules between them, and why the run stops, if it does."""
-    snapshots, schedules, hop_count = [planner.build_initial_snapshot()], list[Schedule](), 0.0
-    count = planner.world.satellite_count
-    split_count = count * SPLIT_HOP_COUNT
-    while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
-        if snapshot.time_s >= planner.scenario.training.horizon_s:
-            return snapshots, schedules, "the horizon has passed"
-        active_count = sum(bool(epoch.recipe or len(epoch.transfers)) for epoch in schedules)
-        work_count = max(active_count, len(schedules) / IDLE_EPOCH_RATIO)
-        is_exhausted = work_count >= max_epoch_count or hop_count >= MAX_HOP_COUNT
-        if is_exhausted if snapshot.round_count else len(schedules) >= MAX_IDLE_EPOCH_COUNT:
-            break
-        try:
-            schedules.append(planner.schedule_epoch(snapshot))
-        except InfeasibleError as error:
-            if snapshot.round_count or isinstance(error, EnergyBudgetError):
-                return snapshots, schedules, f"the run is predicted to stop early: {error}"
-            raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if schedules else error) from error
-        snapshots.append(advance_snapshot(snapshot, schedules[-1], planner.world))
-        hop_count += len(hops) if len(hops := schedules[-1].hops) >= count else split_count
-    return snapshots, schedules, None
-
-
-def _predict_delivery(planner: Planner, snapshot: PlannerInput) -> float:
-    """Return the time from snapshot until the ground has committed the final checkpoints."""
-    if snapshot.leader is None:
-        return 0.0  # The ground's own epochs include ground.round_overhead_s.
-    world, bits = planner.world, count_checkpoint_bits(planner.scenario)
-    arrival_s, free_s = snapshot.time_s, dict[int, float]()
-    for _ in range(STREAK_LENGTH):
-        request = RouteRequest(
-            snapshot.leader, world.satellite_count, snapshot.time_s, bits, free_s
-        )
-        routing = route_bundle(world, request)
-        arrival_s, free_s = max(arrival_s, routing.arrival_s), routing.free_s
-    return arrival_s + planner.scenario.ground.round_overhead_s - snapshot.time_s
-
-
-def _truncate_outcome(outcome: Outcome, duration_s: float) -> Outcome:
-    """Return the rounds, moves and energy of the first duration_s of outcome."""
-    share = min(max(duration_s, 0) / max(outcome.time_s, 1e-9), 1)
-    move_share = min(max(duration_s, 0) / max(outcome.delivery_s, 1e-9), 1)
-    return outcome._replace(
-        round_count=share * outcome.round_count,
-        training_wh=share * outcome.training_wh,
-        tile_count=move_share * outcome.tile_count,
-        transfer_wh=move_share * outcome.transfer_wh,
-    )
-
-
-def _split_time(
-    planner: Planner,
-    snapshots: list[PlannerInput],
-    schedules: list[Schedule],
-    end_s: float,
-    is_delivered: bool,
-) -> TimeUse:
-    """Split end_s by cause. The rest of the job has the shares of the scheduled epochs.
+def _split_time(rollout: Rollout, end_s: float, is_delivered: bool) -> TimeUse:
+    """Split end_s by cause. The rest of the job has the shares of the roll-out's steps.
 
     Leases and the final delivery do not recur, so they are not scaled.
     """
-    final, contacts = snapshots[-1], planner.world.contacts.rows
-    parts_s, single_s = np.zeros(len(TimeUse())), 0.0
-    for schedule, later in zip(schedules, snapshots[1:], strict=True):
+    contacts, parts_s, single_s = rollout.planner.world.contacts.rows, np.zeros(len(TimeUse())), 0.0
+    for schedule, end, epoch_count, *_ in rollout.steps:
         time_use = split_epoch_time(schedule, schedule.deadline_s, contacts)
-        gap_s, is_handover = later.time_s - schedule.deadline_s, schedule.leader is not None
-        parts_s += time_use._replace(store_and_forward_s=gap_s * is_handover)
-        single_s += gap_s * (not is_handover)
-    if is_delivered and end_s > final.time_s:
-        single_s += min(_predict_delivery(planner, final), end_s - final.time_s)
+        gap_s = max(end.time_s - schedule.start_s - epoch_count * sum(time_use), 0)
+        parts_s += epoch_count * np.array(time_use)
+        parts_s[-1] += gap_s * (schedule.leader is not None)
+        single_s += gap_s * (schedule.leader is None)
+    if is_delivered:
+        single_s += end_s - rollout.predict_training_end()
     single_s = min(single_s, end_s)
     time_use = TimeUse(*(parts_s * (end_s - single_s) / max(parts_s.sum(), 1e-9)).tolist())
     return time_use._replace(store_and_forward_s=time_use.store_and_forward_s + single_s)

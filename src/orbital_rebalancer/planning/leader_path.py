@@ -1,6 +1,6 @@
 """The sequence of leading satellites that brings the finished model to the ground soonest."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import msgspec
@@ -42,8 +42,18 @@ STRAGGLER_RATE_RATIO = 4.0
 BOTTLENECK_RATE_RATIO = 16.0
 """A link is slow if, with its light time, it takes this multiple of its component's fastest."""
 
-DOMINANT_TILE_RATIO = 30.0
-"""With this multiple of a larger group's tiles, a group behind a drained relay may lead."""
+
+class PathRules(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=True):
+    """What a path search assumes. A decision compares several rules, and renewals keep them."""
+
+    has_stock: bool = False
+    """Whether tiles travel with the leader."""
+    ignores_slow_links: bool = False
+    """Whether a group behind slow links or drained relays is rated as if they did not limit it."""
+    follows_table: bool = False
+    """Whether the first path is chosen for the satellites of a move table."""
+    excluded: tuple[int, ...] = ()
+    """Satellites that have lost most of their time as leaders."""
 
 
 class Isolation(msgspec.Struct, frozen=True):
@@ -73,7 +83,7 @@ class LeaderPath(msgspec.Struct, frozen=True):
     starts_s: tuple[float, ...] = ()
     leaders: tuple[int, ...] = ()
     finish_s: float = np.inf
-    """The predicted arrival of the finished model on the ground."""
+    """The estimated arrival of the finished model on the ground. After end_s, it is only a rank."""
     slot_s: float = 0.0
     state_bits: float = 0.0
     """The size of a handover."""
@@ -85,13 +95,14 @@ class LeaderPath(msgspec.Struct, frozen=True):
     ready_s: float = 0.0
     expiry_s: float = 0.0
     """The path is searched from search_s to ready_s, and is then usable until expiry_s."""
-    unmoved_finish_s: float = np.inf
-    """finish_s of the best path without a stock, when the stock was decided."""
+    end_s: float = 0.0
+    """The end of the interval that the search has covered."""
+    rules: PathRules = PathRules()
     uplink_s: float = 0.0
     """The time that pretrained weights add to the lease."""
     isolation: Isolation | msgspec.UnsetType = msgspec.UNSET
-    is_stock_extrapolated: bool | msgspec.UnsetType = msgspec.UNSET
-    """Set if a path with a stock ends before the job. finish_s then only ranks it among paths."""
+    has_slow_groups: bool = False
+    """Whether slow links limit some satellite or, with rules.ignores_slow_links, some leader."""
 
     def get_leaders(self, times_s: ArrayLike) -> IntArray:
         """Return the leader at each of times_s, or -1 before the lease can arrive."""
@@ -137,8 +148,7 @@ class PathModel:
     """From then on, a satellite has no route to the ground, so its progress does not count."""
     max_relay_bps: FloatArray | float = np.inf
     """The rate that each drained satellite can afford to relay. Others have infinity."""
-    required_class_count: float = np.inf
-    """A group with this many classes is assumed able to reach the target."""
+    rules: PathRules = field(default_factory=PathRules)
 
     @cached_property
     def own_stocks(self) -> FloatArray:
@@ -167,7 +177,9 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     progress = np.where(satellites == leader, 0.0, -np.inf)
     stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, INITIAL_RECENCY)
     predecessors = np.tile(satellites, (slot_count, 1))
-    best, rate_limits = (np.inf, 0.0, 0, -1), _compute_rate_limits(timeline, model)
+    best, group_bps = (np.inf, 0.0, 0, -1), _compute_group_rates(timeline, model)
+    is_minor, ignores_groups = np.isfinite(group_bps), model.rules.ignores_slow_links
+    rate_limits = _compute_rate_limits(timeline, model, np.inf if ignores_groups else group_bps)
     scarce_count = model.scarce_tile_count
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
@@ -183,6 +195,8 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             stocks[is_new] = model.own_stocks[is_new]
         rates, cohort_counts = _sum_cohorts(model, labels, stocks)
         rates = rates.clip(max=rate_limits[slot])
+        if ignores_groups:  # The other rule covers the largest group, so a minor one wins a tie.
+            rates *= 1 + 1e-6 * is_minor[slot]
         if model.subnets is None:
             presence = _compute_presence(model, cohort_counts)
             steps = rates * slot_s * presence.mean(1)
@@ -193,7 +207,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             tile_counts = np.maximum(cohort_counts, stocks)
             gains = _limit_gains(model, progress, tile_counts, rates * slot_s)
             bits = slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
-            stocks = receive_tiles(stocks, cohort_counts, bits / model.tile_bits, scarce_count)
+            stocks = _receive_tiles(stocks, cohort_counts, bits / model.tile_bits, scarce_count)
         progress += gains
 
         end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
@@ -208,11 +222,11 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         best = min(best, (float(finishes_s[last]), -float(progress[last]), slot, last))
         if best[0] <= end_s:
             break
-    finish_s, negative_progress, last_slot, last = best
-    has_stock = model.subnets is not None
-    is_extrapolated = has_stock and -negative_progress < model.remaining_progress
+    finish_s, _, last_slot, last = best
     starts_s: dict[float, int] = {}
+    has_slow_groups = not ignores_groups and bool(is_minor.any())
     for slot in range(last_slot, -1, -1):
+        has_slow_groups |= last >= 0 and bool(is_minor[slot, last])
         if last >= 0 and (slot == 0 or predecessors[slot, last] != last):
             starts_s = {float(bounds_s[slot]): last} | starts_s
             last = int(predecessors[slot, last])
@@ -222,8 +236,10 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         finish_s,
         slot_s,
         model.state_bits,
-        float(STOCK_RATIO * model.scarce_tile_count * has_stock),
-        is_stock_extrapolated=is_extrapolated or msgspec.UNSET,
+        float(STOCK_RATIO * model.scarce_tile_count * (model.subnets is not None)),
+        end_s=float(bounds_s[last_slot + 1]),
+        rules=model.rules,
+        has_slow_groups=has_slow_groups,
     )
 
 
@@ -239,73 +255,44 @@ def compute_downlink_times(timeline: Timeline) -> FloatArray:
     return times_s
 
 
-def _compute_rate_limits(timeline: Timeline, model: PathModel) -> FloatArray:
+def _compute_rate_limits(
+    timeline: Timeline, model: PathModel, group_bps: FloatArray | float
+) -> FloatArray:
     """Return the progress rates[slot, leader] that the leader's own links allow."""
     fastest_bps = timeline.graph.max(axis=1).toarray().reshape(timeline.labels.shape)
     log_rates = np.log(fastest_bps.clip(1))
     means = timeline.sum_components(log_rates) / timeline.sum_components(np.ones_like(log_rates))
     # model.progress_rates already includes the time on links of the median rate.
     is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
-    limits_bps = np.where(is_straggler, fastest_bps, _compute_bottleneck_rates(timeline, model))
-    if np.isfinite(model.max_relay_bps).any():
-        limits_bps = limits_bps.clip(max=_compute_bottleneck_rates(timeline, model, True))
-    limits = limits_bps / (model.job_bits + 1e-18)
+    limits = np.where(is_straggler, fastest_bps, np.inf).clip(max=group_bps)
+    limits /= model.job_bits + 1e-18
+    limits[:, model.rules.excluded] = 0.0
     return np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, limits, 0.0)
 
 
-def _compute_bottleneck_rates(
-    timeline: Timeline, model: PathModel, limits_relays: bool = False
-) -> FloatArray | float:
-    """Return the rates[slot, satellite] between a minor group and the rest of its component.
+def _compute_group_rates(timeline: Timeline, model: PathModel) -> FloatArray:
+    """Return the rates[slot, satellite] between a satellite's group and the rest of its component.
 
-    Fast links connect a group in both directions. A group is minor if another one in its component
-    has twice the satellites, the most classes, and a downlink in some slot, and in no slot has a
-    slower downlink than the rest of its component. Others get infinity.
-
-    limits_relays applies model.max_relay_bps. The other group then also needs twice the
-    arithmetic and more classes, since the smaller one could otherwise finish without the relay.
-    The smaller one is exempt if it has model.required_class_count classes, over
-    DOMINANT_TILE_RATIO times the other's tiles, and at least the other's summed presence.
+    Fast links connect a group in both directions. The largest group of a component gets infinity.
     """
     (targets, sources), labels = timeline.edges, timeline.labels.ravel()
     slot_count, size = len(timeline.labels), len(labels)
     latency_ratios = 2 * timeline.light_s * timeline.rates_bps / model.round_bits
     rates_bps = timeline.rates_bps / (1 + latency_ratios)
-    if limits_relays:
+    fastest_bps = _compute_maxima(labels[targets], rates_bps, size)[labels[targets]]
+    if np.isfinite(model.max_relay_bps).any():
         max_relay_bps = np.tile(model.max_relay_bps, slot_count)
         rates_bps = rates_bps.clip(max=np.minimum(max_relay_bps[sources], max_relay_bps[targets]))
-    fastest_bps = _compute_maxima(labels[targets], rates_bps, size)[labels[targets]]
     if (is_fast := BOTTLENECK_RATE_RATIO * rates_bps > fastest_bps).all():
-        return np.inf
+        return np.full(timeline.labels.shape, np.inf)
     graph = csr_array((rates_bps[is_fast], (targets[is_fast], sources[is_fast])), (size, size))
     groups = connected_components(graph, connection="strong")[1].astype(np.int64)
     cut_rates_bps = rates_bps * (groups[sources] != groups[targets])
     inbound_bps = _compute_maxima(groups[targets], cut_rates_bps, size)
     outbound_bps = _compute_maxima(groups[sources], cut_rates_bps, size)
-    held_counts = sum_groups(groups, np.tile(model.held_counts, (slot_count, 1)))
-    class_counts = np.count_nonzero(held_counts, axis=1)[groups]
-    has_downlink = np.tile(timeline.downlink_bps.any(0), slot_count)
-    downlink_bps = _compute_maxima(groups, timeline.downlink_bps.ravel(), size)[groups]
-    is_slower = downlink_bps < _compute_maxima(labels, downlink_bps, size)[labels]
-    # The search does not price the checkpoints that would cross slow links to a faster downlink.
-    needs_relay = np.tile(is_slower.reshape(slot_count, -1).any(0), slot_count)
-    is_candidate = np.isin(groups, groups[has_downlink & ~needs_relay])
-    max_class_counts = _compute_maxima(labels, class_counts, size)[labels]
-    is_candidate &= class_counts == max_class_counts
     member_counts = np.bincount(groups)[groups]
-    max_counts = _compute_maxima(labels, member_counts * is_candidate, size)[labels]
+    is_minor = member_counts < _compute_maxima(labels, member_counts, size)[labels]
     limits_bps = np.minimum(inbound_bps, outbound_bps)[groups]
-    is_minor = 2 * member_counts <= max_counts
-    if limits_relays:
-        speeds = np.bincount(groups, np.tile(model.speeds, slot_count))[groups]
-        is_minor &= 2 * speeds <= _compute_maxima(labels, speeds * is_candidate, size)[labels]
-        is_minor &= class_counts < max_class_counts
-        presence = _compute_presence(model, held_counts).sum(1)[groups]
-        is_scarcer = presence < _compute_maxima(labels, presence * is_candidate, size)[labels]
-        tile_counts = held_counts.sum(1)[groups]
-        candidate_tile_counts = _compute_maxima(labels, tile_counts * is_candidate, size)[labels]
-        is_dominant = tile_counts > DOMINANT_TILE_RATIO * candidate_tile_counts
-        is_minor &= is_scarcer | ~is_dominant | (class_counts < model.required_class_count)
     return np.where(is_minor, limits_bps, np.inf).reshape(slot_count, -1)
 
 
@@ -350,7 +337,7 @@ def _limit_gains(
     return np.asarray(-gaps.clip(0) * np.expm1(-steps / (total * limits)))
 
 
-def receive_tiles(
+def _receive_tiles(
     stocks: FloatArray, limits: FloatArray, link_tile_counts: FloatArray, scarce_tile_count: float
 ) -> FloatArray:
     """Return the stocks[N, C] after links have raised them towards limits, the lowest ones most."""
@@ -375,7 +362,7 @@ def _hand_over(
     if model.subnets is not None:
         history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
         bits = slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
-        received = receive_tiles(
+        received = _receive_tiles(
             model.own_stocks[targets], carried, bits / model.tile_bits, model.scarce_tile_count
         )
         is_leaving = model.subnets[sources] != model.subnets[targets]

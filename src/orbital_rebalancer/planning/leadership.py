@@ -25,9 +25,8 @@ from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
 )
 from orbital_rebalancer.planning.subnets import find_subnets
-from orbital_rebalancer.planning.timeline import Timeline, build_timeline
+from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.prediction.predictor import Predictor
-from orbital_rebalancer.prediction.progress import MAX_RECALL
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -71,8 +70,6 @@ MIN_SUPPLY_S = 15.0
 SUPPLY_ROUND_COUNT = 8
 """LeaderPath.supply_s has time for this many of the shortest rounds, each with one tile's hop."""
 
-MIN_STOCK_GAIN = 0.1
-"""Share of the remaining time that tiles must save to travel with the leader."""
 MIN_EPOCH_S = 1e-3
 
 
@@ -111,7 +108,7 @@ class LeaderPlanner:
     def __init__(self, scenario: Scenario, world: World, budget: EnergyBudget) -> None:
         self._scenario, self._world, self._budget = scenario, world, budget
         self._state_bits = STATE_MODEL_COUNT * 8 * scenario.training.model_bytes
-        self._mesh_bps = 8 * scenario.training.model_bytes / (budget.hop_s + 1e-12)
+        self.mesh_bps = 8 * scenario.training.model_bytes / (budget.hop_s + 1e-12)
 
     def update_path(
         self,
@@ -127,17 +124,18 @@ class LeaderPlanner:
             isolation = start_probing(snapshot, isolation)
             is_candidate = select_candidates(snapshot, isolation)
             snapshot = msgspec.structs.replace(snapshot, silent=snapshot.silent | ~is_candidate)
-        else:
+        elif not path.stock_count:  # A stock makes up for the classes that the cohort lacks.
             model_bits = 8 * self._scenario.training.model_bytes
             isolation = review_isolation(self._world, snapshot, isolation, model_bits)
         if snapshot.leader is not None and isolation.unreachable:
-            path = LeaderPath((snapshot.time_s,), (snapshot.leader,), slot_s=path.slot_s)
+            starts_s, leaders = (snapshot.time_s,), (snapshot.leader,)
+            path = LeaderPath(starts_s, leaders, slot_s=path.slot_s, rules=path.rules)
         else:
-            path = self._renew_path(snapshot, path, predictor, demand, remaining_progress)
+            path = self.renew_path(snapshot, path, predictor, demand, remaining_progress)
         is_default = isolation == Isolation()
         return msgspec.structs.replace(path, isolation=msgspec.UNSET if is_default else isolation)
 
-    def _renew_path(
+    def renew_path(
         self,
         snapshot: PlannerInput,
         path: LeaderPath,
@@ -146,12 +144,14 @@ class LeaderPlanner:
         remaining_progress: float,
     ) -> LeaderPath:
         """Return path, or a new one if it has expired or the leader has left it."""
-        start_s, world = snapshot.time_s, self._world
+        start_s, world, rules = snapshot.time_s, self._world, path.rules
         if not snapshot.held_counts.any():
-            return LeaderPath(expiry_s=start_s + MIN_SLOT_S)
+            return LeaderPath(expiry_s=start_s + MIN_SLOT_S, rules=rules)
         recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-4, 3))
         if start_s < path.expiry_s and snapshot.leader in recent_leaders:
             return path
+        if snapshot.leader in rules.excluded and path.expiry_s and start_s < 2 * path.expiry_s:
+            return path  # A new search would delay the handover again.
         period_s = float(world.energy.period_s.max())
         max_span_s = min(MAX_ORBIT_COUNT * period_s, world.contacts.end_s - start_s)
         curve = self._tabulate_rounds(snapshot, predictor, demand)
@@ -160,19 +160,20 @@ class LeaderPlanner:
             span_s = max(span_s, path.finish_s - start_s)
         span_s = min(max(SPAN_RATIO * span_s, MIN_SLOT_COUNT * MIN_SLOT_S), max_span_s)
         max_slot_count = min(MAX_CELL_COUNT // snapshot.held_counts.size, MAX_SLOT_COUNT)
-        has_stock = path.stock_count > 0 and snapshot.leader is not None
+        subnets = find_subnets(world) if rules.has_stock else None
         while True:
             slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
             timeline = build_timeline(world, snapshot, span_s, slot_count)
-            path = self._search_paths(timeline, model, snapshot.leader, has_stock)
+            model = replace(model, subnets=subnets, rules=rules)
+            path = search_leader_path(timeline, model, snapshot.leader)
             if path.finish_s < start_s + span_s or span_s >= max_span_s:
                 break
             span_s = min(3 * span_s, max_span_s)
         expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
         if path.stock_count:
             round_s = self._estimate_round(demand.cost, 2, demand.min_sample_count)
-            tile_s = 8 * self._scenario.data.tile_bytes / self._mesh_bps
+            tile_s = 8 * self._scenario.data.tile_bytes / self.mesh_bps
             supply_s = max(SUPPLY_ROUND_COUNT * (round_s + tile_s), MIN_SUPPLY_S)
             path = msgspec.structs.replace(path, supply_s=supply_s)
         planning_s = self._scenario.planner.planning_s
@@ -196,7 +197,7 @@ class LeaderPlanner:
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
             return self._relieve_drained_leader(snapshot, deadline_s)
         # State that misses its contact may travel for an orbit, so it gets twice its link time.
-        end_s = max(due_s + path.slot_s / 2, deadline_s + 2 * self._state_bits / self._mesh_bps)
+        end_s = max(due_s + path.slot_s / 2, deadline_s + 2 * path.state_bits / self.mesh_bps)
         later = msgspec.structs.replace(snapshot, time_s=end_s)
         (labels,) = build_timeline(self._world, later, 0.0, 1).labels
         return successor if labels[successor] == labels[snapshot.leader] else None
@@ -213,30 +214,9 @@ class LeaderPlanner:
         targets = np.intersect1d(links.target[is_open & (links.source == snapshot.leader)], charged)
         return int(targets[spare_wh[targets].argmax()]) if len(targets) else None
 
-    def _search_paths(
-        self, timeline: Timeline, model: PathModel, leader: int | None, has_stock: bool
-    ) -> LeaderPath:
-        """Let tiles travel with the leader if the mesh is split and that is sooner."""
-
-        def search_with_stock() -> LeaderPath:
-            moving_model = replace(model, subnets=find_subnets(self._world))
-            return search_leader_path(timeline, moving_model, leader)
-
-        if has_stock:
-            return search_with_stock()
-        path = search_leader_path(timeline, model, leader)
-        size = timeline.sum_components(np.ones(timeline.labels.shape)).mean()
-        if self._scenario.planner.policy != "planned" or not 1 < size <= len(model.speeds) / 2:
-            return path
-        moving_path = search_with_stock()
-        min_gain_s = MIN_STOCK_GAIN * (path.finish_s - timeline.bounds_s[0])
-        if moving_path.finish_s + min_gain_s < path.finish_s:
-            return msgspec.structs.replace(moving_path, unmoved_finish_s=path.finish_s)
-        return path
-
     def _estimate_round(self, cost: RoundCost, cohort_size: int, sample_total: float) -> float:
         training_s = float(compute_work(cost, sample_total) / np.median(self._world.tiles_per_s))
-        link_s = estimate_link_time(cost, cohort_size, [self._mesh_bps]) * (cohort_size > 1)
+        link_s = estimate_link_time(cost, cohort_size, [self.mesh_bps]) * (cohort_size > 1)
         return training_s + link_s + cost.step_s
 
     def _tabulate_rounds(
@@ -276,8 +256,6 @@ class LeaderPlanner:
         round_count = 2 * np.interp(cohort_speed, sizes, round_counts)
         class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
         round_bits = demand.cost.broadcast_bits + demand.cost.update_bits
-        training = scenario.training
-        class_share = 1.0 if training.target_class_recall else training.target_accuracy / MAX_RECALL
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
@@ -287,12 +265,11 @@ class LeaderPlanner:
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
             tile_bits=8 * scenario.data.tile_bytes,
-            state_bits=self._state_bits,
+            state_bits=self._state_bits * demand.cost.model_share,
             job_bits=round_counts.min() * round_bits,
             round_bits=round_bits,
             last_departures_s=self._last_departures_s,
             max_relay_bps=self._compute_max_relay_rates(snapshot, end_s, span_s),
-            required_class_count=class_share * snapshot.held_counts.shape[1],
         )
 
     def _compute_max_relay_rates(

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
-from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
 from orbital_rebalancer.planning.planner_state import decode_state
+from orbital_rebalancer.planning.rollout import Rollout
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.waiting import BACKOFF_SHARE
 from orbital_rebalancer.planning.snapshots import count_grant_bits
+from orbital_rebalancer.planning.strides import Step
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
@@ -31,7 +32,9 @@ from orbital_rebalancer.records.lease_rules import (
 )
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.planning.planner import Planner
 
 MAX_ROUTED_ORBIT_COUNT = 1.0
 """Distant contacts are slow to generate, so later checkpoints cost the mean of the earlier ones."""
@@ -60,22 +63,19 @@ class LeaseEnergy(NamedTuple):
         return energy_wh / (1 - withheld_share)
 
 
-def predict_lease_energy(
-    planner: Planner,
-    snapshots: Sequence[PlannerInput],
-    schedules: Sequence[Schedule],
-    rest: Outcome,
-    end_s: float,
-) -> LeaseEnergy:
-    """rest follows the last of snapshots. Rounds then go on at their recent rate until end_s."""
+def predict_lease_energy(rollout: Rollout, end_s: float) -> LeaseEnergy:
+    """After the steps of rollout, rounds go on at their recent rate until end_s."""
+    planner, snapshots, steps = rollout.planner, rollout.snapshots, rollout.steps
     scenario, world, final = planner.scenario, planner.world, snapshots[-1]
+    schedules, rest = [step.schedule for step in steps], rollout.predict_rest()
     grant_wh, notice_wh = _predict_uplinks(planner, snapshots, schedules)
     if not any(epoch.recipe and epoch.leader is not None for epoch in schedules):
         return LeaseEnergy(grant_wh, 0.0, grant_wh)
     rounds = [
-        (epoch.deadline_s, -1 if epoch.leader is None else epoch.leader)
-        for epoch in schedules
-        if epoch.recipe
+        (time_s, -1 if step.schedule.leader is None else step.schedule.leader)
+        for step in steps
+        if step.schedule.recipe
+        for time_s in np.linspace(step.schedule.deadline_s, step.end.time_s, int(step.epoch_count))
     ]
     times_s, leaders = map(np.array, zip(*rounds, strict=True))
     round_wh, path = 0.0, decode_state(final).path
@@ -93,12 +93,11 @@ def predict_lease_energy(
         )
     )
     handover_wh = sum(route_bundle(world, request).energy_wh for request in handovers)
-    bits = 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+    cost = planner.strategy.get_current_option(planner.restore_state(final)).demand.cost
+    bits = count_checkpoint_bits(scenario, cost)
     checkpoints_wh = _predict_checkpoints(world, times_s, leaders, bits, routed_end_s)
-    target_count = final.round_count + rest.round_count
-    skipped_count = _count_skipped_rounds(
-        planner, final, schedules, times_s[math.ceil(target_count) :]
-    )
+    target_count = min(len(rounds) + rest.round_count, 1e15)
+    skipped_count = _count_skipped_rounds(planner, final, steps, times_s[math.ceil(target_count) :])
     standby_wh = _predict_standby_energy(world, schedules)
     surplus_wh = (round_wh + standby_wh) * max(len(times_s) - target_count - skipped_count, 0)
     role_wh = handover_wh + standby_wh * min(target_count, len(times_s))
@@ -132,13 +131,15 @@ def _predict_standby_energy(world: World, schedules: Sequence[Schedule]) -> floa
 
 
 def _predict_uplinks(
-    planner: Planner, snapshots: Sequence[PlannerInput], schedules: Sequence[Schedule]
+    planner: "Planner", snapshots: Sequence[PlannerInput], schedules: Sequence[Schedule]
 ) -> tuple[float, float]:
     """Return the watt-hours of all Grants, and of one Notice on the routes of the last Grant."""
     world, ground, grant_wh, notice_wh = planner.world, planner.world.satellite_count, 0.0, 0.0
     for snapshot, schedule in zip(snapshots[:-1], schedules, strict=True):
         if snapshot.leader is None and schedule.successor is not None:
-            bits = planner.strategy.count_granted_model_bits(snapshot)
+            bits = planner.strategy.count_granted_model_bits(
+                snapshot, planner.restore_state(snapshot)
+            )
             bits += count_grant_bits(world)
             # Computed uplinks all have one rate, and distant ones are slow to generate.
             routed_bits = 8 * NOTICE_BYTES if world.contacts.is_computed else bits
@@ -174,7 +175,7 @@ def _predict_notices(
 
 
 def _count_skipped_rounds(
-    planner: Planner, final: PlannerInput, schedules: Sequence[Schedule], times_s: FloatArray
+    planner: "Planner", final: PlannerInput, steps: Sequence[Step], times_s: FloatArray
 ) -> int:
     """Return how many of the surplus rounds at times_s the leader skips, awaiting an evaluation.
 
@@ -184,8 +185,8 @@ def _count_skipped_rounds(
     if planner.scenario.training.min_participation != "auto" or not fleet_counts.all():
         return 0
     predictor = planner.strategy.get_option(decode_state(final).decision.action).predictor
-    sample_counts = next(epoch.sample_counts for epoch in reversed(schedules) if epoch.recipe)
-    round_count = predict_held_rounds(predictor, fleet_counts, sample_counts.sum(1).max(), "quota")
+    totals = next(step.sample_totals for step in reversed(steps) if step.schedule.recipe)
+    round_count = predict_held_rounds(predictor, fleet_counts, totals.max(), "quota")
     period_s, skipped_count, last_round_s = float(planner.world.energy.period_s.max()), 0, 0.0
     for index, time_s in enumerate(times_s.tolist()):
         is_due = time_s - last_round_s > min(period_s, BACKOFF_SHARE * time_s)

@@ -27,9 +27,12 @@ def describe_transfers(world: World, schedules: Iterable[Schedule]) -> tuple[Mov
     """Return one detail per transfer that schedules open. They must hold no restoration."""
     details: dict[int, MoveDetail] = {}
     for schedule in schedules:
-        assert schedule.spans is not None, "only format version 1 has no spans"
         hops, reason = schedule.select_tile_hops(), schedule.move_reason
-        ids, counts = schedule.spans["transfer_id"].tolist(), schedule.transfers["tile_count"]
+        counts = schedule.transfers["tile_count"]
+        ids = range(
+            -len(details) - 1, -len(details) - 1 - len(counts), -1
+        )  # A stride has no spans.
+        ids = ids if schedule.spans is None else schedule.spans["transfer_id"].tolist()
         powers_w = world.energy.transmit_w[hops["source"]] + world.energy.receive_w[hops["target"]]
         energies_j = np.bincount(hops["transfer"], powers_w * (hops["end_s"] - hops["start_s"]))
         rows = hops[["transfer", "source", "target", "start_s", "end_s"]].tolist()

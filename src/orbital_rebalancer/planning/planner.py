@@ -8,7 +8,7 @@ from itertools import product
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
@@ -20,6 +20,7 @@ from orbital_rebalancer.planning.leadership import (
 from orbital_rebalancer.planning.planner_state import PlannerState, decode_state, restore_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.redistribution import Redistributor
+from orbital_rebalancer.planning.review import review_decision
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
@@ -46,6 +47,7 @@ from orbital_rebalancer.planning.snapshots import (
     delay_snapshot,
 )
 from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
+from orbital_rebalancer.planning.stage_choice import record_stage_rounds, select_stage
 from orbital_rebalancer.planning.stragglers import find_omitted_classes
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
@@ -81,6 +83,12 @@ def _exclude_unconfirmed(snapshot: PlannerInput, draft: RoundDraft, min_share: f
     return eligible if trainer_count >= max(min_share * eligible.sum(), 1) else draft.eligible
 
 
+def _have_trained(snapshot: PlannerInput, training: RecordArray) -> bool:
+    """Return whether the satellites of the TRAINING rows have all trained before."""
+    has_trained = snapshot.has_trained
+    return has_trained is not None and bool(has_trained[training["satellite"]].all())
+
+
 class Planner:
     """Schedules are pure functions of the snapshot, unless planner.planning_s is "measured"."""
 
@@ -99,16 +107,22 @@ class Planner:
         sends_frozen = bool(profile.layout.frozen) and not omits_frozen
         self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
-        self._labels, self.profile = (label_counts, class_names), profile
+        self._label_counts, self.class_names, self.profile = label_counts, class_names, profile
         self.redistributor = Redistributor(scenario, world, self.strategy)
 
     def build_variant(self, **sections: object) -> "Planner":
         """Return the planner of the same job with the given sections of its scenario replaced."""
-        return Planner(replace(self.scenario, **sections), self.world, *self._labels, self.profile)
+        scenario, labels = (
+            replace(self.scenario, **sections),
+            (self._label_counts, self.class_names),
+        )
+        return Planner(scenario, self.world, *labels, self.profile)
 
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
-        return restore_state(snapshot, predictor, get_effective_target(self._training))
+        state = restore_state(snapshot, predictor, target := get_effective_target(self._training))
+        select_stage(snapshot, state, self.strategy.stages, target)
+        return state
 
     def build_initial_snapshot(self) -> PlannerInput:
         """Return the state before the first epoch."""
@@ -123,7 +137,7 @@ class Planner:
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        world, cost = self.world, self.strategy.get_option(state.decision.action).demand.cost
+        world, cost = self.world, self.strategy.get_current_option(state).demand.cost
         if draft := draft_amendment(self.scenario, world, snapshot, targets, cost, max_duration_s):
             schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan()))
             with suppress(EnergyBudgetError):
@@ -132,7 +146,23 @@ class Planner:
         return None
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
-        """Plan the next epoch. Raise InfeasibleError if no round can ever commit.
+        """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
+        state = self.start_epoch(snapshot)
+        review_decision(self, snapshot, state)
+        return self.execute_decision(replace(snapshot, planner_state=state.to_bytes()))
+
+    def start_epoch(self, snapshot: PlannerInput) -> PlannerState:
+        """Return the state at snapshot. Raise InfeasibleError if no round can ever commit."""
+        require_feasibility(self.world, snapshot)
+        require_training_speed(self._training, self.world)
+        return self.restore_state(snapshot)
+
+    def get_strategy(self, snapshot: PlannerInput) -> Strategy:
+        """Return the strategy for a search, which assumes that frozen weights are sent once."""
+        return (self._get_planner_without_frozen(snapshot) or self).strategy
+
+    def execute_decision(self, snapshot: PlannerInput) -> Schedule:
+        """Plan the next epoch under the decision and the path in snapshot.planner_state.
 
         An epoch that exceeds training.energy_budget_wh is planned again without its flows.
         """
@@ -150,25 +180,34 @@ class Planner:
         require_budget(self._training.energy_budget_wh, self.world, snapshot, schedule)
         return schedule
 
+    def _get_planner_without_frozen(self, snapshot: PlannerInput) -> "Planner | None":
+        has_trained = snapshot.has_trained is not None and snapshot.has_trained.any()
+        return self._planner_without_frozen if has_trained else None
+
     def _schedule_without_frozen(self, snapshot: PlannerInput) -> Schedule | None:
         """Return a schedule that sends no frozen weights, if all of its trainers hold them."""
-        if (
-            self._planner_without_frozen is None
-            or snapshot.has_trained is None
-            or not snapshot.has_trained.any()
-        ):
+        if (planner := self._get_planner_without_frozen(snapshot)) is None:
             return None
-        schedule = self._planner_without_frozen._build_schedule(snapshot)
-        return schedule if snapshot.has_trained[schedule.training["satellite"]].all() else None
+        schedule = planner._build_schedule(snapshot)
+        return schedule if _have_trained(snapshot, schedule.training) else None
+
+    def sample_epoch(self, snapshot: PlannerInput, state: PlannerState) -> tuple[RoundDraft, bool]:
+        """Return the next epoch without its transfers, and whether a like one could follow it."""
+        planner = self._get_planner_without_frozen(snapshot) or self
+        draft, plan = planner._draft_epoch(snapshot, state)
+        if planner is not self and not _have_trained(snapshot, draft.training):
+            return self._draft_epoch(snapshot, state)[0], False
+        if not len(draft.training) or snapshot.time_s <= state.busy_until_s:
+            return draft, True
+        busy = replace(state, busy_until_s=snapshot.time_s)
+        return draft, not planner._should_skip_round(snapshot, busy, draft, plan)
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self.world, snapshot)
-        require_training_speed(self._training, self.world)
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
-        strategy.review_decision(snapshot, state)
         ready_s = strategy.compute_ready_time(snapshot, state)
         end_s = min(self.world.contacts.end_s, self._training.horizon_s + MIN_WAIT_S)
-        option = strategy.get_option(state.decision.action)
+        option = strategy.get_current_option(state)
         if start_s < end_s <= ready_s:
             if snapshot.round_count == 0 and not state.decision.action.is_in_orbit:
                 require_ground_capacity(self.scenario, self.world, option.demand.cost)
@@ -193,6 +232,7 @@ class Planner:
             return replace(probes, start_s=start_s)
         if len(draft.training):
             state.record_round(draft, snapshot, self._training.target_accuracy)
+            record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
         state.silent_count = int(snapshot.silent.sum())
 
         packed = self.redistributor.pack(plan, snapshot, state, draft)
@@ -229,6 +269,9 @@ class Planner:
             leader = snapshot.leader if successor is None else successor
             later = replace(apply_transfers(snapshot, schedule.transfers), leader=leader)
             state.pending_flows = self.redistributor.solve_supply(later, state, draft)
+        if len(draft.training):
+            deadline_s = schedule.deadline_s if successor is None else math.inf
+            state.pace = state.pace.expect_round(start_s, deadline_s)
         recipe = adapt_to_reuse(
             option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
         )
@@ -368,7 +411,7 @@ class Planner:
         unreached_sources = {route.source for route in plan.routes} - {*draft.forest.members}
         if unreached_sources and self.strategy.has_direct_move(snapshot.leader, state.decision):
             return True  # Only the satellites in an epoch's forest can send tiles.
-        recipe, predictor, _ = self.strategy.get_option(state.decision.action)
+        recipe, predictor, _ = self.strategy.get_current_option(state)
         may_wait = snapshot.leader is not None or sends_one_gradient(recipe.algorithm)
         if not may_wait or self._training.min_participation != "auto":
             return False
@@ -417,7 +460,7 @@ class Planner:
     ) -> RoundDraft | None:
         """Schedule the decided action on the exact contacts, or else with any trainers."""
         action, training = state.decision.action, self._training
-        option = self.strategy.get_option(action)
+        option = self.strategy.get_current_option(state)
         training = replace(training, sampler=training.get_sampler(option.recipe.algorithm))
         # The scheduler searches near this duration, so one unusual round must not set the next.
         decided_s = state.decision.outcome.round_s

@@ -5,6 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.pace import Pace
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -17,6 +18,7 @@ from orbital_rebalancer.prediction.progress import (
 )
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.training.stage_release import StageProgress
 
 MIN_REMAINING_SHARE = 0.1
 """A job that has not ended is assumed to need at least this share of its progress again."""
@@ -43,6 +45,9 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Per class: the progress since a trainer last held it."""
     accuracy_count: int = 0
     """Accuracies recorded in progress."""
+    stage_progress: StageProgress = StageProgress()
+    stage_start_progress: float = 0.0
+    """progress.progress when the stage began."""
     predicted_rounds: float = 1e6
     """Rounds to target if all were like the last scheduled one."""
     round_s: float = 0.0
@@ -68,13 +73,18 @@ class PlannerState(msgspec.Struct, kw_only=True):
     review_s: float = 0.0
     review_progress: float = 0.0
     """When pending_decision applies or, without one, when the next search is due."""
+    pace: Pace = Pace()
+    has_lease: bool = False
+    """Whether a satellite planned the last epoch."""
     search_wall_s: float | msgspec.UnsetType = msgspec.UNSET
     """Of the last search. It is encoded only if planner.planning_s is "measured"."""
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
 
-    def record_round(self, draft: RoundDraft, snapshot: PlannerInput, target: float) -> None:
+    def record_round(
+        self, draft: RoundDraft, snapshot: PlannerInput, target: float, repeat_count: int = 1
+    ) -> None:
         """Record the round's size, and discount its progress if it lacks needed classes."""
         totals, held_counts = draft.sample_totals, snapshot.held_counts
         self.busy_until_s = draft.forest.deadline_s
@@ -83,12 +93,13 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.mean_sample_total = float(totals @ totals) / float(totals.sum())
         is_absent = (totals > 0) @ held_counts == 0
         progress, missed = limit_progress(
-            1 / draft.predicted_rounds,
+            repeat_count / draft.predicted_rounds,
             np.array(self.missed_progress),
             is_absent,
             target,
         )
-        self.predicted_rounds, self.missed_progress = 1 / progress, tuple(missed.tolist())
+        self.predicted_rounds = repeat_count / progress
+        self.missed_progress = tuple(missed.tolist())
 
     def predict_remaining_share(self) -> float:
         """Return the part of the decision's outcome that is still ahead."""
@@ -100,6 +111,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     def adopt_decision(self, decision: Decision, time_s: float) -> None:
         """Apply decision from time_s on."""
         self.decision, self.pending_decision, progress = decision, None, self.progress.progress
+        if decision.path_rules != self.path.rules:  # The path is searched again.
+            self.path = msgspec.structs.replace(self.path, rules=decision.path_rules, expiry_s=0.0)
         remaining_s = min(decision.outcome.time_s, 2 * decision.ideal_s, MAX_REVIEWED_S)
         self.review_s = time_s + TUNING.review_share * (time_s + remaining_s)
         self.review_progress = progress + TUNING.review_share * max(progress, 1)
@@ -122,11 +135,14 @@ def restore_state(
 ) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
     state = decode_state(snapshot)
+    has_committed = snapshot.round_count > state.progress.round_count
+    state.pace = state.pace.record_commit(snapshot.time_s, has_committed)
     for _ in range(state.progress.round_count, snapshot.round_count):
         state.progress = record_progress(state.progress, state.predicted_rounds)
     for index in range(state.accuracy_count, len(snapshot.accuracies)):
         round_count = snapshot.version_rounds[index] if snapshot.version_rounds else index + 1
         accuracy = snapshot.accuracies[index]
+        state.stage_progress = state.stage_progress.add_accuracy(accuracy, round_count)
         if state.progress.evaluated_count < round_count <= state.progress.round_count:
             state.progress = record_accuracy(state.progress, accuracy, target_accuracy, round_count)
     state.accuracy_count = max(state.accuracy_count, len(snapshot.accuracies))

@@ -79,20 +79,26 @@ class Redistributor:
         return self.solve(snapshot, state, draft, start_s)
 
     def solve(
-        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, start_s: float
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        draft: RoundDraft,
+        start_s: float,
+        interval_s: float | None = None,
     ) -> SolvedFlows | None:
         """Route the demand from start_s on, or return None without one. Back off if none moves."""
         if not self._strategy.may_move(state) or start_s + 1 >= self._world.contacts.end_s:
             return None
         wall_start_s = time.perf_counter()
-        interval_s = self._choose_interval(snapshot, draft)
+        interval_s = interval_s or self._choose_interval(snapshot, draft)
         end_s = start_s + interval_s
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         snapshot = replace(snapshot, open_transfers=OpenTransfers())
         surplus_wh = compute_surplus_energy(self._world, self._budget, snapshot, state, end_s)
         budgets_wh, floor_count = surplus_wh, 0
         # Only the part of a demand that saves time may take energy from training.
-        reason, is_planned = state.decision.reason, self._scenario.planner.policy == "planned"
+        reason = state.decision.reason
+        is_planned = self._strategy.get_policy_name(state.decision) == "planned"
         if reason and (
             is_planned
             or start_s < reason.time_s + reason.delivery_s + 2 * state.decision.outcome.round_s
@@ -138,12 +144,19 @@ class Redistributor:
             return None
         later = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         later = replace(later, time_s=start_s)
-        forest = draft_control_epoch(world, self._budget, later, state.path.supply_s).forest
-        plan = plan_supply(world, later, state.path, forest, 8 * self._scenario.data.tile_bytes)
-        payload = self._fit_energy_budget(plan, snapshot, state).to_bytes()
+        payload = self.route_supply(later, state, state.path.supply_s).to_bytes()
         planning_s = self._strategy.charge_planning(True, time.perf_counter() - wall_start_s)
         ready_s = snapshot.time_s + planning_s
         return SolvedFlows(payload, snapshot.time_s, ready_s, (), state.supply_reason)
+
+    def route_supply(
+        self, snapshot: PlannerInput, state: PlannerState, interval_s: float
+    ) -> FlowPlan:
+        """Return the routes of the leader's stock for interval_s from snapshot on."""
+        world, tile_bits = self._world, 8 * self._scenario.data.tile_bytes
+        forest = draft_control_epoch(world, self._budget, snapshot, interval_s).forest
+        plan = plan_supply(world, snapshot, state.path, forest, tile_bits)
+        return self._fit_energy_budget(plan, snapshot, state)
 
     def _choose_interval(self, snapshot: PlannerInput, draft: RoundDraft) -> float:
         # Short intervals follow the contacts, but a link's capacity is a whole number of tiles.
@@ -158,8 +171,9 @@ class Redistributor:
         """Scale plan down to the part of training.energy_budget_wh that training does not need."""
         training_wh = state.predict_remaining_share() * state.decision.outcome.training_wh
         spare_wh = (self._scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
-        # The search has weighed its own move against the budget.
-        decided_wh = min(state.decision.outcome.transfer_wh, spare_wh / 2)
+        spare_wh -= state.decision.reserved_wh
+        # The decided move may use the margin, since it was weighed against the budget.
+        decided_wh = min(state.decision.outcome.transfer_wh, spare_wh - training_wh)
         spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, decided_wh, 0)
         if (energy_wh := float(self.compute_plan_energy(plan).sum())) <= spare_wh:
             return plan

@@ -1,14 +1,16 @@
-"""The receding-horizon search over the aggregator, recipe, trainers, round size and move."""
+"""The search over the recipe, trainers, round size and move, on the cost model's estimates."""
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.actions import Action, Decision, Outcome
 from orbital_rebalancer.planning.cost_model import IDEAL, STOCK, CostModel
+from orbital_rebalancer.planning.leader_path import PathRules
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -22,6 +24,11 @@ def _compute_budgeted_energy(outcome: Outcome) -> float:
     return TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
 
 
+def compute_overspending_cost(energy_wh: float, budget_wh: float) -> float:
+    """Return the addition to the log of the time if energy_wh exceeds budget_wh."""
+    return OVERSPENDING_EXPONENT * math.log(max(energy_wh / max(budget_wh, 1e-12), 1))
+
+
 class Search:
     """Branch and bound: no move makes an aggregator and recipe faster than ideal data would."""
 
@@ -30,12 +37,16 @@ class Search:
         self.models, model = dict(models), next(iter(models.values()))
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
-        has_begun = model.snapshot.round_count > 0
-        self._lease_cost = TUNING.lease_tolerance + has_begun * TUNING.restart_tolerance
         self._has_moved = not np.array_equal(model.snapshot.held_counts, model.initial_counts)
         self.predict_outcome: Callable[[Action], Outcome] = cache(
             lambda action: self._get_model(action).predict_outcome(action)
         )
+
+    def select(self, is_in_orbit: bool) -> "Search":
+        """Return the search for one aggregator. It shares the outcomes that are known so far."""
+        search = Search({is_in_orbit: self.models[is_in_orbit]})
+        search.predict_outcome = self.predict_outcome
+        return search
 
     @cached_property
     def ideal_actions(self) -> list[Action]:
@@ -49,21 +60,14 @@ class Search:
     def compute_cost(self, action: Action) -> float:
         """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
         outcome = self.predict_outcome(action)
+        energy_wh = _compute_budgeted_energy(outcome)
         return (
-            self.compute_aggregator_cost(action, outcome)
-            + TUNING.time_tolerance * math.log2(_compute_budgeted_energy(outcome))
+            math.log(outcome.expected_s)
+            + compute_overspending_cost(energy_wh, self._remaining_wh)
+            + TUNING.time_tolerance * math.log2(energy_wh)
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
             + TUNING.local_step_tolerance * self._has_local_steps(action)
-        )
-
-    def compute_aggregator_cost(self, action: Action, outcome: Outcome) -> float:
-        """Return the part of the cost that is no tie-break between actions of one aggregator."""
-        energy_ratio = _compute_budgeted_energy(outcome) / max(self._remaining_wh, 1e-12)
-        return (
-            math.log(outcome.expected_s)
-            + self._lease_cost * action.is_in_orbit
-            + OVERSPENDING_EXPONENT * math.log(max(energy_ratio, 1))
         )
 
     def decide(self, fixed_targets: Mapping[str, IntArray], may_plan_moves: bool) -> Decision:
@@ -78,25 +82,33 @@ class Search:
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
                 starts = [ideal._replace(target_name=name) for name in fixed_targets]
-                path = self.models[ideal.is_in_orbit].cohorts.path
-                if path and path.stock_count and not ideal.is_direct:
-                    best = min(best, ideal._replace(target_name=STOCK), key=self.compute_cost)
                 for name in [None] if may_plan_moves else fixed_targets:
                     starts += self._list_floors(ideal._replace(target_name=name))
                 best = min(best, self._find_local_minimum(starts or [best]), key=self.compute_cost)
         gain = self.compute_cost(unmoved) - self.compute_cost(best)
         if may_plan_moves and not self._has_moved and gain < TUNING.min_move_gain:
             best = unmoved
-        has_demand = best != unmoved and best.target_name != STOCK
+        reason = self._explain_move(best, unmoved) if best != unmoved else None
+        return self._build_decision(best, unmoved, reason)
+
+    def decide_stock(self) -> Decision:
+        """Return the action for tiles that travel with the leader, as if the data were ideal."""
+        best = next(action for action in self.ideal_actions if not action.is_direct)
+        decision = self._build_decision(best, best, None)
+        return replace(decision, action=best._replace(target_name=STOCK), unmoved_s=math.inf)
+
+    def _build_decision(self, best: Action, unmoved: Action, reason: MoveReason | None) -> Decision:
+        model = self.models[best.is_in_orbit]
         return Decision(
             best,
             self.predict_outcome(best),
-            self.models[best.is_in_orbit].remaining_progress[best.option_index],
+            model.remaining_progress[best.option_index],
             self.ideal_actions[0],
             self.predict_outcome(self.ideal_actions[0]).time_s,
             self.predict_outcome(unmoved).time_s,
             self._get_model(best).cohorts.turnover,
-            self._explain_move(best, unmoved) if has_demand else None,
+            reason,
+            path_rules=model.cohorts.path.rules if model.cohorts.path else PathRules(),
         )
 
     def list_unmoved_actions(self, is_in_orbit: bool) -> list[Action]:

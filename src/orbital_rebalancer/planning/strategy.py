@@ -1,7 +1,5 @@
-"""Runs the search when a review is due, and states the demand of the policy that constrains it."""
+"""Builds a job's searches, follows the leader's path, and states the demand of the policy."""
 
-import math
-import time
 from collections.abc import Sequence
 
 import msgspec
@@ -9,10 +7,11 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.actions import Action, Decision, Outcome, TrainingOption
+from orbital_rebalancer.planning.actions import Action, Decision, TrainingOption
 from orbital_rebalancer.planning.cohorts import Cohorts
-from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS, CostModel, count_final_bits
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.cost_model import CostModel
+from orbital_rebalancer.planning.demand import Demand, Policy, PolicyContext
+from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO, LeaderPlanner
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
@@ -23,25 +22,26 @@ from orbital_rebalancer.planning.policies.registry import (
 )
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.links import label_components
 from orbital_rebalancer.planning.search import Search
-from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
-from orbital_rebalancer.planning.supply import explain_supply
+from orbital_rebalancer.planning.snapshots import delay_snapshot
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.planning.verification import has_extrapolated_stock, verify_outcome
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_min_sample_count
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import build_predictor
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
-from orbital_rebalancer.training.cost import compute_round_cost
+from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.stages import list_stages
+
+BASELINE_POLICIES = "floor:100", "full"
+"""The fixed policies that are among the candidates of "planned", besides "none"."""
 
 MIN_SPAN_S = 30.0
 STEADY_SPAN_S = 3000.0
@@ -51,21 +51,14 @@ MAX_SATELLITE_SLOT_COUNT = 80_000
 """Bounds on a timeline's span and slots, each times the satellites, and so on a search's time."""
 
 
-def _sum_groups(labels: IntArray, counts: IntArray) -> IntArray:
-    """Return, for each label, the sum of the rows of counts that have it."""
-    sums = np.zeros((labels.max() + 1, counts.shape[1]), np.int64)
-    np.add.at(sums, labels, counts)
-    return sums
-
-
-def _is_search_blocking(snapshot: PlannerInput, state: PlannerState, selects_orbit: bool) -> bool:
+def is_search_blocking(snapshot: PlannerInput, state: PlannerState, selects_orbit: bool) -> bool:
     """Return whether the ground waits for a search: it grants a lease, or starts to lead."""
     is_leading = state.decision.search_s is not None and not state.decision.action.is_in_orbit
     return snapshot.leader is None and (selects_orbit or not is_leading)
 
 
 class Strategy:
-    """The methods update the decision and the leader's path in the state that they are given."""
+    """What every decision of one job shares. No method modifies its arguments."""
 
     def __init__(
         self,
@@ -76,20 +69,23 @@ class Strategy:
         profile: JobProfile,
         omits_frozen: bool = False,
     ) -> None:
-        self._scenario, self._world = scenario, world
+        self.scenario, self._world = scenario, world
         self.budget = EnergyBudget(world, scenario.training)
         self.leaders = LeaderPlanner(scenario, world, self.budget)
         satellite_names = world.node_names[: world.satellite_count]
         self._table_counts = read_table_counts(
             scenario, satellite_names, class_names, label_counts, profile.table_counts
         )
-        self._policy = build_policy(scenario, label_counts, self._table_counts)
+        self._policies = {
+            name: build_policy(name, label_counts, self._table_counts)
+            for name in (scenario.planner.policy, *BASELINE_POLICIES)
+        }
         self.initial_counts = get_initial_counts(scenario, label_counts)
-        balanced_counts = compute_balanced_counts(label_counts)
-        self._baselines = {"full": balanced_counts, "floor:100": np.full_like(label_counts, 100)}
+        targets = np.full_like(label_counts, 100), compute_balanced_counts(label_counts)
+        self.baseline_targets = dict(zip(BASELINE_POLICIES, targets, strict=True))
 
-        def build_option(recipe: Recipe) -> TrainingOption:
-            recipe = msgspec.structs.replace(recipe, omits_frozen=omits_frozen)
+        def build_option(recipe: Recipe, stage: Stage) -> TrainingOption:
+            recipe = msgspec.structs.replace(recipe, omits_frozen=omits_frozen, stage=stage)
             cost = compute_round_cost(recipe, profile.layout, scenario, world.median_tiles_per_s)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
             demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
@@ -97,24 +93,38 @@ class Strategy:
 
         layout = profile.layout
         self._is_pretrained = layout.is_pretrained
-        self._max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
-        ground_options, orbit_options = (
+        self.max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
+        ground_recipes, orbit_recipes = (
             {
-                recipe.algorithm: build_option(recipe)
+                recipe.algorithm: recipe
                 for recipe in list_recipes(scenario, layout, world, label_counts, is_in_orbit)
             }
             for is_in_orbit in (False, True)
         )
-        self._algorithms = set(ground_options), set(orbit_options)
+        self._algorithms = set(ground_recipes), set(orbit_recipes)
+        self.stages = list_stages(scenario, layout)
         # Only the ground has all candidates, and an option_index names one algorithm for both.
-        self._options = [*ground_options.values()], [*(ground_options | orbit_options).values()]
+        self._options = {
+            (stage, is_in_orbit): [build_option(recipe, stage) for recipe in recipes.values()]
+            for stage in self.stages
+            for is_in_orbit, recipes in enumerate((ground_recipes, ground_recipes | orbit_recipes))
+        }
 
-    def get_option(self, action: Action) -> TrainingOption:
-        return self._options[action.is_in_orbit][action.option_index]
+    def get_option(self, action: Action, stage: Stage = Stage.WHOLE) -> TrainingOption:
+        return self._options[stage, action.is_in_orbit][action.option_index]
+
+    def get_current_option(self, state: PlannerState) -> TrainingOption:
+        """Return the option of the next round: that of the decision, in the present stage."""
+        return self.get_option(state.decision.action, state.stage_progress.stage)
+
+    def list_stage_costs(self, state: PlannerState) -> list[RoundCost]:
+        """Return the decision's cost in the present stage and in each later one."""
+        stages = self.stages[self.stages.index(state.stage_progress.stage) :]
+        return [self.get_option(state.decision.action, stage).demand.cost for stage in stages]
 
     def charge_planning(self, is_in_orbit: bool, measured_s: float = 0.0) -> float:
         """Return the mission time of a search or solve that took measured_s of wall-clock time."""
-        planning_s = self._scenario.planner.planning_s
+        planning_s = self.scenario.planner.planning_s
         planning_s = measured_s if planning_s == "measured" else planning_s
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
@@ -122,56 +132,29 @@ class Strategy:
         """Return the mission time of the last search."""
         return self.charge_planning(is_in_orbit, state.search_wall_s or 0.0)
 
-    def review_decision(self, snapshot: PlannerInput, state: PlannerState) -> None:
-        """Search if that is due. Until the result is ready, the last one applies if it can."""
-        is_in_orbit, start_s = snapshot.leader is not None, snapshot.time_s
-        if is_in_orbit:
-            self._update_path(snapshot, state)
-        is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
-        if is_in_orbit != (state.pending_decision or state.decision).action.is_in_orbit or (
-            is_due and not state.pending_decision
-        ):
-            started_s = time.perf_counter()
-            decision, last = self.decide(snapshot, state), state.decision
-            if self._scenario.planner.planning_s == "measured":
-                state.search_wall_s = time.perf_counter() - started_s
-            due_s = start_s + LENGTH_RATIOS[-1] * decision.outcome.time_s
-            state.pending_decision = msgspec.structs.replace(
-                decision,
-                search_s=start_s,
-                progress=state.progress.progress,
-                due_s=last.due_s if is_in_orbit else due_s,
-                ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state),
-            )
-            is_deferred = not _is_search_blocking(snapshot, state, decision.action.is_in_orbit)
-            state.review_s = start_s + is_deferred * self.charge_search(state, is_in_orbit)
-        if state.pending_decision and state.review_s <= start_s:
-            state.adopt_decision(state.pending_decision, start_s)
-        if state.decision.action.is_in_orbit and state.path.stock_count and not state.supply_reason:
-            self._review_stock(snapshot, state)
-
     def compute_ready_time(self, snapshot: PlannerInput, state: PlannerState) -> float:
         """Return when the leader can first act on state.decision."""
         if snapshot.leader is not None or state.decision.search_s is None:
             return snapshot.time_s
         return max(state.decision.search_s + self.charge_search(state, False), snapshot.time_s)
 
-    def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
-        """Return the best way to finish the job from snapshot."""
-        return self._run_search(snapshot, state)[1]
-
-    def predict_outcome(self, snapshot: PlannerInput, state: PlannerState) -> Outcome:
-        """Return the verified rest of the job under the result of decide."""
-        return self._verify_decision(state, *self._run_search(snapshot, state))
-
-    def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
-        """Return a search whose timeline covers time_s and the job on ideal data, if affordable."""
-        aggregator = "ground" if state.decision.ends_lease else self._scenario.training.aggregator
+    def list_aggregators(self, snapshot: PlannerInput, state: PlannerState) -> list[bool]:
+        """Return the values of Action.is_in_orbit that a decision at snapshot can have."""
+        aggregator = "ground" if state.decision.ends_lease else self.scenario.training.aggregator
         aggregator = aggregator if snapshot.leader is None else "orbit"
-        choices = {"ground": [False], "orbit": [True], "auto": [False, True]}[aggregator]
-        if True in choices:
-            self._update_path(snapshot, state)
-        max_span_s = self._max_span_s
+        return {"ground": [False], "orbit": [True], "auto": [False, True]}[aggregator]
+
+    def build_search(
+        self, snapshot: PlannerInput, state: PlannerState, time_s: float, has_path: bool = False
+    ) -> Search:
+        """Return a search whose timeline covers time_s and the job on ideal data, if affordable.
+
+        Unless has_path, state.path is updated first.
+        """
+        choices = self.list_aggregators(snapshot, state)
+        if True in choices and not has_path:
+            state = msgspec.structs.replace(state, path=self.update_path(snapshot, state))
+        max_span_s = self.max_span_s
         while True:
             span_s = min(max(TUNING.span_ratio * time_s, MIN_SPAN_S), max_span_s)
             if span_s > STEADY_SPAN_S and self._is_steady(snapshot, state, choices):
@@ -201,61 +184,72 @@ class Strategy:
         kept, switched = remaining + restart * (not is_running), min(remaining, 1) + restart
         remaining_progress = {
             index: kept if index == current else switched
-            for index, (recipe, _, _) in enumerate(self._options[is_in_orbit])
+            for index, (recipe, _, _) in enumerate(
+                self._options[state.stage_progress.stage, is_in_orbit]
+            )
             if recipe.algorithm in self._algorithms[is_in_orbit]
             if is_open or index == current or sends_one_gradient(recipe.algorithm)
             if index <= current or not is_running
         }
         return CostModel(
-            self._scenario,
+            self.scenario,
             world,
             self.budget,
             snapshot,
             self.initial_counts,
             Cohorts(timeline, state.path if is_in_orbit else None, False),
-            self._options[is_in_orbit],
+            self._options[state.stage_progress.stage, is_in_orbit],
             remaining_progress,
             state.missed_progress,
-            dict(self._baselines),
+            dict(self.baseline_targets),
             self.charge_planning(is_in_orbit),
-            _is_search_blocking(snapshot, state, is_in_orbit) * self.charge_planning(False),
+            is_search_blocking(snapshot, state, is_in_orbit) * self.charge_planning(False),
             state.overrun,
         )
 
     def has_direct_move(self, leader: int | None, decision: Decision) -> bool:
         """Return whether leader trains alone to save energy, and awaits its absent classes."""
-        training = self._scenario.training
+        training = self.scenario.training
         if leader is None or decision.reason is None or not decision.action.is_direct:
             return False
         return (
-            self._scenario.planner.policy == "planned"
+            self.get_policy_name(decision) == "planned"
             and bool(training.energy_budget_wh)
             and training.min_participation == "auto"
             and not self.initial_counts[leader, self.initial_counts.any(0)].all()
             and self.budget.get_direct_budget(False) is self.budget  # The mesh is not slow.
         )
 
-    def count_granted_model_bits(self, snapshot: PlannerInput) -> float:
+    def count_granted_model_bits(self, snapshot: PlannerInput, state: PlannerState) -> float:
         """Return the size of the model in a new lease. An untrained one follows from the seed."""
         size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
-        return size_ratio * 8 * self._scenario.training.model_bytes
+        size_ratio *= self.get_current_option(state).demand.cost.model_share
+        return size_ratio * 8 * self.scenario.training.model_bytes
+
+    def get_policy_name(self, decision: Decision) -> str:
+        return decision.policy or self.scenario.planner.policy
+
+    def get_policy(self, decision: Decision) -> Policy | None:
+        """Return the policy that fixes the demand under decision, if any."""
+        return self._policies[self.get_policy_name(decision)]
 
     def may_move(self, state: PlannerState) -> bool:
         """Return whether compute_demand can be other than empty."""
         has_stock = state.decision.action.is_in_orbit and state.path.stock_count
-        return bool(self._policy or (state.decision.reason and not has_stock))
+        return bool(self.get_policy(state.decision) or (state.decision.reason and not has_stock))
 
     def compute_demand(
         self, snapshot: PlannerInput, state: PlannerState, delay_s: float, hop_cost_s: float
     ) -> Demand:
         """Return the tiles that should start to move after delay_s."""
         world, decision, start_s = self._world, state.decision, snapshot.time_s
-        remaining_s = min(state.predict_remaining_time(), self._scenario.training.horizon_s)
+        remaining_s = min(state.predict_remaining_time(), self.scenario.training.horizon_s)
         span_s = min(max(TUNING.span_ratio * remaining_s, MIN_SPAN_S), TUNING.supply_lookahead_s)
-        if self._policy and not is_import_path(self._scenario.planner.policy):
+        policy = self.get_policy(decision)
+        if policy and not is_import_path(self.scenario.planner.policy):
             span_s = MIN_SPAN_S  # A built-in fixed policy reads no contacts.
         model = self.build_model(snapshot, state, snapshot.leader is not None, span_s)
-        if self._policy is None:
+        if policy is None:
             if self.has_direct_move(snapshot.leader, decision):
                 model = model.direct
             targets = model.compute_targets(decision.action, start_s, start_s)
@@ -266,7 +260,7 @@ class Strategy:
         contact_indices = world.contacts.get_overlapping(start_s, start_s + span_s)
         unmoved_ratio = decision.unmoved_s / decision.outcome.time_s if decision.reason else 1.0
         context = PolicyContext(
-            scenario=self._scenario,
+            scenario=self.scenario,
             predictor=self.get_option(decision.ideal_action).predictor,
             time_s=start_s,
             round_count=snapshot.round_count,
@@ -274,7 +268,7 @@ class Strategy:
             held_counts=snapshot.held_counts.copy(),
             sample_totals=sample_totals * ~snapshot.silent,
             round_s=round_s,
-            remaining_s=min(unmoved_ratio * remaining_s, self._scenario.training.horizon_s),
+            remaining_s=min(unmoved_ratio * remaining_s, self.scenario.training.horizon_s),
             arrival_s=delay_s + round_s,
             hop_cost_s=hop_cost_s,
             leader=snapshot.leader,
@@ -284,126 +278,53 @@ class Strategy:
             spare_wh=self.budget.compute_spare_energy(snapshot, start_s),
             tiles_per_s=world.tiles_per_s.copy(),
         )
-        return self._policy(context)
-
-    def _run_search(self, snapshot: PlannerInput, state: PlannerState) -> tuple[Search, Decision]:
-        """Search, and search again over a longer timeline if the result far outlasts the first.
-
-        If verification delays the result, the other aggregator's is verified too, and may win.
-        """
-        time_s = state.predict_remaining_time() if state.review_s else 0.0
-        search = self.build_search(snapshot, state, time_s)
-        decision = self._constrain_search(snapshot, state, search)
-        if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
-            search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
-            decision = self._constrain_search(snapshot, state, search)
-        if (key := not decision.action.is_in_orbit) not in search.models:
-            return search, decision
-        if (outcome := self._verify_decision(state, search, decision)) == decision.outcome:
-            return search, decision
-        other = self._constrain_search(snapshot, state, Search({key: search.models[key]}))
-        other_outcome = self._verify_decision(state, search, other)
-        cost = search.compute_aggregator_cost(decision.action, outcome)
-        is_better = search.compute_aggregator_cost(other.action, other_outcome) < cost
-        return search, other if is_better else decision
-
-    def _verify_decision(self, state: PlannerState, search: Search, decision: Decision) -> Outcome:
-        model = search.models[decision.action.is_in_orbit]
-        if has_extrapolated_stock(model, decision):  # The search's timeline may end much sooner.
-            span_s = min(TUNING.span_ratio * decision.outcome.time_s, self._max_span_s)
-            model = self.build_model(model.snapshot, state, True, span_s)
-        return verify_outcome(model, decision)
-
-    def _constrain_search(
-        self, snapshot: PlannerInput, state: PlannerState, search: Search
-    ) -> Decision:
-        if self._scenario.planner.policy == "planned":
-            return search.decide(self._baselines, True)
-        unmoved = search.decide({}, False)
-        if self._policy is None:
-            return unmoved
-        preview = msgspec.structs.replace(state, decision=unmoved)
-        demand = self.compute_demand(snapshot, preview, 0.0, 0.0)
-        changes = demand.request_counts.sum(2) - demand.offer_counts.sum(2)
-        return search.decide({"policy": np.maximum(snapshot.held_counts + changes, 0)}, False)
-
-    def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState) -> bool:
-        """Return whether the ground would beat an overdue lease's pace within the budget."""
-        last, time_s, replace = state.decision, snapshot.time_s, msgspec.structs.replace
-        world, is_auto = self._world, self._scenario.training.aggregator == "auto"
-        if snapshot.leader is None or time_s < last.due_s or not is_auto:
-            return False
-        rate = (state.progress.progress - last.progress) / (time_s - (last.search_s or 0) + 1e-9)
-        # A stall is assumed to last no longer than the job so far.
-        limit_s = min(state.remaining_progress / max(rate, 1e-30), time_s)
-        limit_s /= math.exp(TUNING.restart_tolerance)
-        bits = count_final_bits(self._scenario)
-        wait_s = estimate_arrival(world, snapshot, world.satellite_count, bits, limit_s) - time_s
-        if wait_s >= min(limit_s, world.energy.end_s - time_s):
-            return False
-        later = delay_snapshot(replace(snapshot, leader=None), world, wait_s)
-        ended = replace(state, decision=replace(last, ends_lease=True))
-        ground = self.decide(later, ended).outcome
-        fits_pass = ground.round_s <= self._scenario.training.contact_wait_s
-        energy_wh = TUNING.budget_margin * ground.training_wh + ground.transfer_wh
-        budget_wh = self._scenario.training.energy_budget_wh or math.inf
-        fits_budget = snapshot.spent_wh + energy_wh <= budget_wh
-        return bool(fits_pass and fits_budget and wait_s + ground.expected_s < limit_s)
+        return policy(context)
 
     def _is_steady(self, snapshot: PlannerInput, state: PlannerState, choices: list[bool]) -> bool:
         models = (self.build_model(snapshot, state, key, STEADY_SPAN_S) for key in choices)
         return all(model.cohorts.is_member.mean() > TUNING.connected_share for model in models)
 
-    def _update_path(self, snapshot: PlannerInput, state: PlannerState) -> None:
-        index = state.decision.action.option_index
-        _, predictor, demand = self._options[True][index]
+    def update_path(self, snapshot: PlannerInput, state: PlannerState) -> LeaderPath:
+        """Return state.path if it still applies, and otherwise a new one with the same rules."""
+        _, predictor, demand = self._options[state.stage_progress.stage, True][
+            state.decision.action.option_index
+        ]
         uplink_s = 0.0
-        if snapshot.leader is None and (bits := self.count_granted_model_bits(snapshot)):
+        if snapshot.leader is None and (bits := self.count_granted_model_bits(snapshot, state)):
             world, start_s = self._world, snapshot.time_s
             uplink_s = estimate_ground_transfer(world, start_s, bits, is_uplink=True)
             end_s = min(world.contacts.end_s, world.energy.end_s)
             uplink_s = max(min(uplink_s, end_s - start_s - MIN_SPAN_S), 0)
             snapshot = delay_snapshot(snapshot, world, uplink_s)
-        if snapshot.leader is None and not snapshot.round_count:
-            snapshot = self._select_table_satellites(snapshot)
+        if state.path.rules.follows_table and self.may_follow_table(snapshot):
+            assert self._table_counts is not None
+            is_changed = (self._table_counts != snapshot.held_counts).any(1, keepdims=True)
+            snapshot = msgspec.structs.replace(
+                snapshot, held_counts=self._table_counts * is_changed
+            )
         path = self.leaders.update_path(
             snapshot, state.path, predictor, demand, state.remaining_progress
         )
-        state.path = msgspec.structs.replace(path, uplink_s=uplink_s)
+        return msgspec.structs.replace(path, uplink_s=uplink_s)
 
-    def _select_table_satellites(self, snapshot: PlannerInput) -> PlannerInput:
-        """In a split mesh, keep only the satellites of a move table, with their final counts.
-
-        Only satellites in the leader's reach get transfers, so its first path must meet them. It
-        does not if no part of the mesh would hold as many classes on them as some part already
-        has, or if the next orbit's crosslinks cannot carry the table before the horizon.
-        """
-        if (counts := self._table_counts) is None:
-            return snapshot
-        is_changed = (counts != snapshot.held_counts).any(1)
-        labels = build_timeline(self._world, snapshot, 0.0, 1).labels.ravel()
-        if not is_changed.any() or not np.ptp(labels):
-            return snapshot
-        horizon_s = self._scenario.training.horizon_s
-        later_labels = label_components(self._world, snapshot.time_s, max_end_s=horizon_s)
-        if _sum_groups(later_labels, counts - snapshot.held_counts).any():
-            return snapshot
-        counts = counts * is_changed[:, None]
-        later_count, present_count = (
-            np.count_nonzero(_sum_groups(labels, item), axis=1).max()
-            for item in (counts, snapshot.held_counts)
+    def renew_path(self, snapshot: PlannerInput, state: PlannerState) -> LeaderPath:
+        """Return update_path for a roll-out, in which no failure isolates the leader."""
+        if snapshot.leader is None:
+            return self.update_path(snapshot, state)
+        _, predictor, demand = self._options[state.stage_progress.stage, True][
+            state.decision.action.option_index
+        ]
+        path = self.leaders.renew_path(
+            snapshot, state.path, predictor, demand, state.remaining_progress
         )
-        if later_count < present_count:
-            return snapshot
-        return msgspec.structs.replace(snapshot, held_counts=counts)
+        return msgspec.structs.replace(path, uplink_s=0.0)
 
-    def _review_stock(self, snapshot: PlannerInput, state: PlannerState) -> None:
-        """Let tiles travel with the leader only if that beats the best action without a move."""
-        decision = state.decision
-        if state.path.finish_s > (decision.search_s or 0) + decision.unmoved_s:
-            state.path = msgspec.structs.replace(state.path, stock_count=0.0, supply_s=0.0)
-            return
-        tile_ratio = self._scenario.data.tile_bytes / self._scenario.training.model_bytes
-        tile_wh = float(self.budget.leaf_wh.mean()) * tile_ratio
-        algorithm = self.get_option(decision.action).recipe.algorithm
-        state.supply_reason = explain_supply(snapshot, state.path, algorithm, tile_wh)
+    def may_follow_table(self, snapshot: PlannerInput) -> bool:
+        """Return whether the first leader could miss the satellites of a move table.
+
+        Only the satellites in the leader's reach get transfers.
+        """
+        if self._table_counts is None or snapshot.leader is not None or snapshot.round_count:
+            return False
+        is_split = np.ptp(build_timeline(self._world, snapshot, 0.0, 1).labels) > 0
+        return bool(is_split and (self._table_counts != snapshot.held_counts).any())

@@ -16,7 +16,6 @@ from orbital_rebalancer.planning.scheduling.forest import Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.subnets import find_subnets, sum_groups
 from orbital_rebalancer.planning.timeline import build_timeline
-from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
 
 LINK_SHARE = 0.8
@@ -119,23 +118,3 @@ def _count_future_draws(
         draws[gateway, 1] += max(slot_draw_count * (SLOT_COUNT - slot) - is_peer @ own_draws, 0)
         ranks[is_peer] = slot
     return draws, ranks
-
-
-def explain_supply(
-    snapshot: PlannerInput, path: LeaderPath, algorithm: str, tile_wh: float
-) -> MoveReason:
-    """Return why path has a stock. Each tile is assumed to cost tile_wh for each leader."""
-    tile_count = round(path.stock_count * snapshot.held_counts.shape[1])
-    return MoveReason(
-        time_s=snapshot.time_s,
-        floor_count=round(path.stock_count),
-        receiver_count=len(set(path.leaders)),
-        tile_count=tile_count,
-        unmoved_algorithm=algorithm,
-        unmoved_remaining_s=path.unmoved_finish_s - snapshot.time_s,
-        algorithm=algorithm,
-        gain_s=path.unmoved_finish_s - path.finish_s,
-        cost_s=0.0,
-        energy_wh=tile_count * len(path.leaders) * tile_wh,
-        delivery_s=path.finish_s - snapshot.time_s,
-    )

@@ -12,9 +12,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
     """Share of the time that a job's first move must save, and ideal data for a later one."""
-    lease_tolerance: float = 0.2
-    restart_tolerance: float = 0.3
-    """Log gains that a lease needs, and in addition any change of the aggregator in mid-run."""
+    min_change_gain: float = 0.1
+    """Share of the remaining time that another aggregator or leader must save in mid-run."""
     local_step_tolerance: float = 0.2
     """Share of the time that local steps must save, since they can stall below the target."""
     restart_progress: float = 0.2

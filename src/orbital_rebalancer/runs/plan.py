@@ -65,6 +65,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         "planning_wall_s": explanation.planning_wall_s,
         "notices": inputs.notices,
         "forecasts": forecasts,
+        "alternatives": () if obstacle else explanation.alternatives,
         "phases": chosen.phases,
         "algorithms": () if obstacle else explanation.algorithms,
         "curve": () if obstacle else _describe_curve(explanation.forecasts),
@@ -126,6 +127,7 @@ def _describe_curve(forecasts: dict[str, Forecast]) -> list[dict[str, Any]]:
         {
             "moved_share": forecast.moved_share,
             "mission_time_s": forecast.mission_time_s,
+            "energy_wh": forecast.energy_wh,
             "policy": policy,
             "reaches_target": forecast.reaches_target,
         }

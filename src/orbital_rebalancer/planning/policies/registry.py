@@ -17,11 +17,9 @@ from orbital_rebalancer.planning.policies.table import read_target_counts
 from orbital_rebalancer.scenario.schema import Scenario
 
 
-def build_policy(
-    scenario: Scenario, label_counts: IntArray, table_counts: IntArray | None
-) -> Policy | None:
+def build_policy(name: str, label_counts: IntArray, table_counts: IntArray | None) -> Policy | None:
     """Return the policy that fixes the demand, if any. The loader has rejected malformed names."""
-    match scenario.planner.policy.split(":", 1):
+    match name.split(":", 1):
         case ["planned" | "none" | "free"]:
             return None
         case ["full" | "full-first"]:
@@ -36,7 +34,7 @@ def build_policy(
             assert table_counts is not None, "table_counts is the result of read_table_counts"
             targets = table_counts
         case _:
-            return import_policy(scenario.planner.policy)
+            return import_policy(name)
     return lambda context: Demand.from_targets(context.held_counts, targets)
 
 

@@ -1,0 +1,278 @@
+"""Prices one decision by rolling the scheduler and the predictor forward, without training.
+
+A roll-out is a pure function of its start. It schedules long epochs exactly, and samples short
+ones, so its cost hardly depends on the number of rounds. journal/roll-outs.md has its error.
+"""
+
+import math
+from bisect import bisect_left
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.planning.actions import Outcome
+from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
+from orbital_rebalancer.planning.leadership import needs_restoration
+from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
+from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
+from orbital_rebalancer.planning.spending import EnergyBudgetError
+from orbital_rebalancer.planning.strides import Step, take_stride
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH
+from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.records.schedule import PlannerInput
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.planning.planner import Planner
+
+STRIDE_COUNT = 24
+"""A job of the estimated length has this many strides."""
+MIN_STRIDE_COUNT = 6
+"""While the pace is steady, strides double up to this part of the job."""
+STEADY_TOLERANCE = 0.06
+"""The pace is steady if no tile moves, and two strides' rates of progress differ by this share."""
+ELAPSED_SHARE = 0.08
+"""Strides grow to this share of the elapsed time if the estimate was too short."""
+MAX_MOVING_STRIDE_S = 90.0
+"""Routes follow the contacts only if they are solved this often."""
+
+MAX_STEP_COUNT = 128
+MAX_SATELLITE_STEP_COUNT = 60_000
+"""Bounds on a roll-out's work. The rest of the job is extrapolated."""
+LONG_EPOCH_S = 100.0
+"""An epoch counts as one more step for each such time, since it searches more contacts."""
+IDLE_STEP_WEIGHT = 0.25
+MAX_IDLE_STEP_COUNT = 2000
+"""Steps for which the first round is awaited."""
+
+
+class Rollout:
+    """The run that follows from snapshot if state.decision is never reviewed and nothing fails."""
+
+    def __init__(
+        self,
+        planner: "Planner",
+        snapshot: PlannerInput,
+        state: PlannerState,
+        max_step_count: int = MAX_STEP_COUNT,
+    ) -> None:
+        self.planner, self.decision = planner, state.decision
+        state = replace(state, path=replace(state.path, isolation=PlannerState().path.isolation))
+        self.snapshots = [replace(snapshot, planner_state=state.to_bytes(), failed_links=())]
+        """The state before and after each of steps."""
+        self.steps: list[Step] = []
+        self.progresses = [0.0]
+        """At each snapshot: the completed share of decision.remaining_progress."""
+        self.error: InfeasibleError | None = None
+        """Why no epoch follows the last snapshot, if none does."""
+        self._state, self._start_progress = state, state.progress.progress
+        self.work = 0.0
+        """The steps so far, weighted by their typical CPU time."""
+        self._step_count, self._stride_ratio = 0.0, 1.0
+        count = planner.world.satellite_count
+        self._max_work, self._max_step_count = MAX_SATELLITE_STEP_COUNT / count, max_step_count
+        horizon_s = planner.scenario.training.horizon_s - snapshot.time_s
+        self._estimate_s = min(self.decision.outcome.time_s, 3 * self.decision.ideal_s, horizon_s)
+
+    @property
+    def end_s(self) -> float:
+        """The time of the last snapshot."""
+        return self.snapshots[-1].time_s
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether no further step will be taken."""
+        planner, (first, *_), final = self.planner, self.snapshots, self.snapshots[-1]
+        if self.error or self.progresses[-1] >= 1:
+            return True
+        if final.time_s >= planner.scenario.training.horizon_s:
+            return True
+        if final.round_count == first.round_count:
+            return len(self.steps) >= MAX_IDLE_STEP_COUNT
+        return self._count_spare_steps() <= 0 or self._is_distant(final.time_s)
+
+    def advance(self, until_s: float = math.inf) -> None:
+        """Take steps until the roll-out is complete, or has passed the mission time until_s."""
+        while not self.is_complete and self.end_s < until_s:
+            try:
+                self._record_step(self._take_step())
+            except InfeasibleError as error:
+                self.error = error
+
+    def predict_training_end(self, share: float = 1.0) -> float:
+        """Return when that share of the progress is complete. It may follow the horizon."""
+        times_s = [snapshot.time_s for snapshot in self.snapshots]
+        if (index := int(np.searchsorted(self.progresses, share))) < len(times_s):
+            pair = slice(max(index - 1, 0), index + 1)
+            return float(np.interp(share, self.progresses[pair], times_s[pair]))
+        if self.error and not isinstance(self.error, EnergyBudgetError):
+            return math.inf
+        return times_s[-1] + self.predict_rest(share).time_s
+
+    def predict_arrival(self, share: float = 1.0) -> float:
+        """Return when the ground has committed a model with that share of the progress."""
+        if (time_s := self.predict_training_end(share)) == math.inf:
+            return time_s
+        index = min(int(np.searchsorted(self.progresses, share)), len(self.snapshots) - 1)
+        snapshot = self.snapshots[index]
+        if time_s >= self.planner.scenario.training.horizon_s:
+            return time_s
+        if self._is_distant(time_s):
+            return time_s + self.predict_delivery(snapshot)
+        if snapshot.leader is not None and time_s > snapshot.time_s:
+            leader = int(self._state.path.get_leaders(time_s))
+            snapshot = replace(snapshot, leader=leader if leader >= 0 else snapshot.leader)
+        return time_s + self.predict_delivery(replace(snapshot, time_s=time_s))
+
+    def predict_delivered_share(self) -> float:
+        """Return the share of the progress that is on the ground by training.horizon_s."""
+        planner, horizon_s = self.planner, self.planner.scenario.training.horizon_s
+        world, bits = planner.world, self._count_checkpoint_bits()
+        if self.end_s < horizon_s and self.progresses[-1] < 1 and not self.error:
+            rate = (1 - self.progresses[-1]) / self.predict_rest().time_s
+            end_s = min(horizon_s, world.contacts.end_s)
+            return min(self.progresses[-1] + rate * (end_s - self.end_s), 1.0)
+
+        def is_late(snapshot: PlannerInput) -> bool:
+            wait_s = min(horizon_s - snapshot.time_s, planner.strategy.max_span_s)
+            ground = world.satellite_count
+            return wait_s < 0 or estimate_arrival(world, snapshot, ground, bits, wait_s) > horizon_s
+
+        index = bisect_left(self.snapshots, True, key=is_late)
+        return min(self.progresses[max(index - 1, 0)], 1.0)
+
+    def predict_delivery(self, snapshot: PlannerInput) -> float:
+        """Return the time from snapshot until the ground has committed the final checkpoints."""
+        if snapshot.leader is None:
+            return 0.0  # The ground's own epochs include ground.round_overhead_s.
+        world, bits = self.planner.world, self._count_checkpoint_bits()
+        arrival_s, free_s = snapshot.time_s, dict[int, float]()
+        for _ in range(STREAK_LENGTH):
+            request = RouteRequest(
+                snapshot.leader, world.satellite_count, snapshot.time_s, bits, free_s
+            )
+            routing = route_bundle(world, request)
+            arrival_s, free_s = max(arrival_s, routing.arrival_s), routing.free_s
+        return arrival_s + self.planner.scenario.ground.round_overhead_s - snapshot.time_s
+
+    def predict_rest(self, share: float = 1.0) -> Outcome:
+        """Return the job from the last snapshot to that share, at the pace so far.
+
+        Only the later half counts if tiles have moved, or if the pace has fallen by much.
+        """
+        if (missing := share - self.progresses[-1]) <= 0:
+            return Outcome(0.0)
+        rounds = [index for index, step in enumerate(self.steps) if step.schedule.recipe]
+        if not rounds:
+            return Outcome()
+        times_s = [snapshot.time_s for snapshot in self.snapshots]
+        middle_s = (times_s[rounds[0]] + times_s[-1]) / 2
+        first = min(int(np.searchsorted(times_s, middle_s, "right")) - 1, rounds[-1])
+        later_rate, rate = (
+            (self.progresses[-1] - self.progresses[index]) / (times_s[-1] - times_s[index])
+            for index in (first, rounds[0])
+        )
+        first = first if self.count_moved_tiles() or 2 * later_rate < rate else rounds[0]
+        start, final = self.snapshots[first], self.snapshots[-1]
+        ratio = missing / max(self.progresses[-1] - self.progresses[first], 1e-30)
+        return Outcome(
+            time_s=ratio * (final.time_s - start.time_s),
+            round_count=ratio * (final.round_count - start.round_count),
+            training_wh=ratio * (final.spent_wh - start.spent_wh - self.sum_transfer_energy(first)),
+        )
+
+    def sum_transfer_energy(self, first_step: int = 0) -> float:
+        """Return the watt-hours of the transfers from first_step on."""
+        return sum(
+            float(compute_radio_energy(self.planner.world, step.schedule.select_tile_hops()).sum())
+            for step in self.steps[first_step:]
+            if len(step.schedule.transfers)
+        )
+
+    def count_moved_tiles(self) -> int:
+        return sum(int(step.schedule.transfers["tile_count"].sum()) for step in self.steps)
+
+    def measure_absent_share(self) -> float:
+        """Return the share of the classes that no round has sampled."""
+        counts = sum(step.sample_totals @ step.end.held_counts for step in self.steps)
+        return float(np.mean(counts == 0))
+
+    def measure_pace(self, end_s: float) -> float:
+        """Return the share of the progress in the later half of the time until end_s."""
+        times_s = [snapshot.time_s for snapshot in self.snapshots]
+        return float(np.ptp(np.interp([(times_s[0] + end_s) / 2, end_s], times_s, self.progresses)))
+
+    def _count_checkpoint_bits(self) -> float:
+        cost = self.planner.strategy.get_current_option(self._state).demand.cost
+        return count_checkpoint_bits(self.planner.scenario, cost)
+
+    def _count_spare_steps(self) -> float:
+        return min(self._max_work - self.work, self._max_step_count - self._step_count)
+
+    def _is_distant(self, time_s: float) -> bool:
+        """Return whether the contacts until time_s would be too slow to generate."""
+        span_s = time_s - self.snapshots[0].time_s
+        return self.planner.world.contacts.is_computed and span_s > self.planner.strategy.max_span_s
+
+    def _take_step(self) -> Step:
+        planner, snapshot, state = self.planner, self.snapshots[-1], self._state
+        require_feasibility(planner.world, snapshot)
+        is_led = self.decision.action.is_in_orbit == (snapshot.leader is not None)
+        if self.decision.action.is_in_orbit and self.steps:
+            # No fault will make a path outdated, so it is followed to its end.
+            path = replace(state.path, expiry_s=max(state.path.expiry_s, state.path.end_s))
+            state.path = planner.strategy.renew_path(snapshot, replace(state, path=path))
+        stride_s, step = self._choose_stride(), None
+        is_short = (
+            is_led and state.is_training and max(2 * state.round_s, state.path.supply_s) < stride_s
+        )
+        if is_short and not needs_restoration(planner.scenario, snapshot):
+            share = min(1 - self.progresses[-1], 1 / MIN_STRIDE_COUNT)
+            limit = share * self.decision.remaining_progress
+            step = take_stride(planner, snapshot, replace(state), stride_s, limit)
+        budget_wh = planner.scenario.training.energy_budget_wh or math.inf
+        if step and step.end.spent_wh <= budget_wh:
+            return step
+        schedule = planner.execute_decision(replace(snapshot, planner_state=state.to_bytes()))
+        end = replace(advance_snapshot(snapshot, schedule, planner.world), silent=snapshot.silent)
+        return Step(schedule, end, 1.0, schedule.sample_counts.sum(1))
+
+    def _choose_stride(self) -> float:
+        planner, time_s = self.planner, self.snapshots[-1].time_s
+        elapsed_s, count = (
+            time_s - self.snapshots[0].time_s,
+            min(STRIDE_COUNT, self._max_work / 2, self._max_step_count / 2),
+        )
+        stride_s = max(self._estimate_s / count * self._stride_ratio, ELAPSED_SHARE * elapsed_s)
+        is_moving = planner.strategy.may_move(self._state) or self._state.path.stock_count
+        if is_moving and self._state.next_solve_s <= time_s:
+            # Tiles count only from the end of their stride, and the first are worth the most.
+            stride_s = min(stride_s, max(elapsed_s, stride_s / 4))
+            if any(len(step.schedule.transfers) for step in self.steps[-2:]):
+                shortest_s = (
+                    2
+                    * max(self._estimate_s - elapsed_s, elapsed_s / 2)
+                    / max(self._count_spare_steps(), 1)
+                )
+                stride_s = min(stride_s, max(MAX_MOVING_STRIDE_S, shortest_s))
+            stride_s = max(stride_s, 2 * planner.redistributor.tile_s)
+        return min(stride_s, planner.scenario.training.horizon_s - time_s)
+
+    def _record_step(self, step: Step) -> None:
+        schedule, self._state = step.schedule, self.planner.restore_state(step.end)
+        progress = self._state.progress.progress - self._start_progress
+        self.steps.append(step)
+        self.snapshots.append(step.end)
+        self.progresses.append(progress / self.decision.remaining_progress)
+        weight = (1.0 if schedule.recipe else IDLE_STEP_WEIGHT) + (len(schedule.transfers) > 0)
+        self._step_count += min(weight, 1)
+        self.work += weight * (1 + (schedule.deadline_s - schedule.start_s) / LONG_EPOCH_S)
+        times_s = [snapshot.time_s for snapshot in self.snapshots[-3:]]
+        *_, earlier, later = 0.0, *np.diff(self.progresses[-3:]) / np.diff(times_s)
+        is_steady = abs(later - earlier) < STEADY_TOLERANCE * later and not len(schedule.transfers)
+        self._stride_ratio = min(2 * self._stride_ratio, STRIDE_COUNT / MIN_STRIDE_COUNT)
+        self._stride_ratio = self._stride_ratio if is_steady else 1.0

@@ -1,0 +1,336 @@
+"""Chooses among the search's proposals by their roll-outs."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.planning.actions import Decision
+from orbital_rebalancer.planning.cost_model import count_final_bits
+from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_energy
+from orbital_rebalancer.planning.pace import Pace
+from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.proposals import Proposal, Proposer
+from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT, Rollout
+from orbital_rebalancer.planning.search import compute_overspending_cost
+from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.progress import MIN_CURVE_PROGRESS
+from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.records.schedule import PlannerInput
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.planning.planner import Planner
+
+MILESTONE_COUNT = 8
+USUAL_ESTIMATE_RATIO = 1.25
+MAX_ESTIMATE_RATIO = 3.0
+"""The cost model's usual and largest error. No candidate beats its time on ideal data by more."""
+MISS_RATIO = 2.0
+"""It outweighs every margin, so that a candidate that reaches the target always wins."""
+MAX_MOVE_WORK = 30_000
+"""No further move is rolled out after this many steps of moves, times the satellites."""
+
+
+@dataclass(eq=False)
+class Candidate:
+    """A proposal with its roll-out, which advances only as far as a comparison needs."""
+
+    proposal: Proposal
+    rollout: Rollout
+    start_s: float
+    """When the decision is due. The roll-out starts later if the lease must first return."""
+    margin: float
+    """The log of the factor by which it must be sooner than the others."""
+    pace: Pace
+    """The measured delays that apply to it."""
+    is_priced: bool = False
+    """Whether its roll-out has finished before the best candidate's arrival."""
+
+    @property
+    def is_in_orbit(self) -> bool:
+        return self.proposal.decision.action.is_in_orbit
+
+    @cached_property
+    def arrival_s(self) -> float:
+        """When the ground has the finished model."""
+        self.rollout.advance()
+        return self.rollout.predict_arrival()
+
+    @cached_property
+    def training_wh(self) -> float:
+        """The energy of the rounds."""
+        (rollout := self.rollout).advance()
+        spent_wh = rollout.snapshots[-1].spent_wh - rollout.snapshots[0].spent_wh
+        return spent_wh - rollout.sum_transfer_energy() + rollout.predict_rest().training_wh
+
+    @cached_property
+    def lease_energy(self) -> LeaseEnergy:
+        """It is predicted only under training.energy_budget_wh."""
+        training = self.rollout.planner.scenario.training
+        if not training.energy_budget_wh:
+            return LeaseEnergy()
+        end_s = self.arrival_s if self.arrival_s <= training.horizon_s else self.rollout.end_s
+        return predict_lease_energy(self.rollout, end_s)
+
+    @cached_property
+    def overspending_cost(self) -> float:
+        """Positive if training.energy_budget_wh does not cover the job with its margin."""
+        rollout, budget_wh = self.rollout, self.rollout.planner.scenario.training.energy_budget_wh
+        if not budget_wh:
+            return 0.0
+        energy_wh = TUNING.budget_margin * self.training_wh + rollout.sum_transfer_energy()
+        energy_wh = self.lease_energy.compute_min_budget(energy_wh)
+        return compute_overspending_cost(energy_wh, budget_wh - rollout.snapshots[0].spent_wh)
+
+    @cached_property
+    def cost(self) -> float:
+        """The log of the remaining time, plus terms that are never negative.
+
+        Candidates that miss the horizon rank last, by the progress that they deliver until then.
+        """
+        remaining_s = max(self.arrival_s - self.start_s, 1e-9)
+        if self.arrival_s > (horizon_s := self.rollout.planner.scenario.training.horizon_s):
+            if (share := self.rollout.predict_delivered_share()) < MIN_CURVE_PROGRESS:
+                # So far from the target, the classes say more than the predicted rounds.
+                share *= 1e-30 ** self.rollout.measure_absent_share()
+            remaining_s = MISS_RATIO * max(horizon_s - self.start_s, 1e-9) / max(share, 1e-100)
+        remaining_s += self.pace.predict_delay(self.is_in_orbit, remaining_s)
+        cost = math.log(remaining_s) + self.margin + self.overspending_cost
+        if self.proposal.has_move:
+            energy_ratio = self.rollout.sum_transfer_energy() / max(self.training_wh, 1e-12)
+            cost += TUNING.time_tolerance * math.log2(1 + energy_ratio)
+        return cost
+
+
+class Selection:
+    """The candidates of one decision, and the best of them. A sole one is not rolled out."""
+
+    def __init__(
+        self,
+        planner: "Planner",
+        snapshot: PlannerInput,
+        state: PlannerState,
+        is_leader_failing: bool = False,
+        max_step_count: int = MAX_STEP_COUNT,
+    ) -> None:
+        """With is_leader_failing, further candidates exclude snapshot.leader."""
+        self._planner, self._snapshot, self._state = planner, snapshot, state
+        self._max_step_count = max_step_count
+        self.candidates: list[Candidate] = []
+        proposer = self._build_proposer(snapshot, state, state.path.rules.excluded)
+        self.required = self._add_candidates(proposer.list_required(), snapshot)
+        self._add_candidates(proposer.list_moves(), snapshot)
+        if is_leader_failing and snapshot.leader not in (None, *state.path.rules.excluded):
+            assert snapshot.leader is not None
+            excluded = *state.path.rules.excluded, snapshot.leader
+            other = self._build_proposer(snapshot, state, excluded)
+            self._add_candidates(other.list_required() + other.list_moves(), snapshot)
+        may_return = snapshot.leader is not None and planner.scenario.training.aggregator == "auto"
+        self.best, self.ends_lease = self.required[0], False
+        if len(self.candidates) == 1 and not (may_return or self._may_gain_from_data(self.best)):
+            return
+        self._price_candidates()
+        if (best := self._find_best()) and best.proposal.has_move and best.overspending_cost:
+            self._add_candidates([_restrict_move(best)], snapshot)
+            self._price_candidates()
+        margin = TUNING.min_move_gain * (self._find_best() or self.best).proposal.has_move
+        for is_in_orbit in True, False:
+            required = (item for item in self.required if item.is_in_orbit == is_in_orbit)
+            if self._has_work_left() and any(map(self._may_gain_from_data, required)):
+                for baseline in self._add_candidates(
+                    proposer.list_baselines(is_in_orbit), snapshot
+                ):
+                    baseline.margin += margin  # Its tiles need not be drawn, unlike planned ones.
+                self._price_candidates()
+        self.best = self._find_best() or min(self.required, key=_get_estimate)
+        self.ends_lease = may_return and self._is_ground_sooner()
+
+    def build_decision(self) -> Decision:
+        """Return the best candidate's decision, with the forecast that it should keep pace with."""
+        best, rollout = self.best, self.best.rollout
+        decision = replace(rollout.decision, ends_lease=self.ends_lease, reserved_wh=0.0)
+        if not best.is_priced or best.arrival_s == math.inf:
+            return decision
+        outcome = decision.outcome._replace(
+            time_s=best.arrival_s - best.start_s,
+            training_wh=best.training_wh + best.lease_energy.required_wh,
+            transfer_wh=rollout.sum_transfer_energy(),
+        )
+        shares = np.arange(1, MILESTONE_COUNT + 1) / MILESTONE_COUNT
+        ratio = outcome.time_s / decision.outcome.time_s
+        return replace(
+            decision,
+            outcome=outcome,
+            unmoved_s=decision.unmoved_s * ratio if ratio else math.inf,
+            reason=decision.reason and self.explain_move(),
+            expiry_s=math.inf if rollout.progresses[-1] >= 1 else rollout.end_s,
+            milestones_s=tuple(map(rollout.predict_training_end, shares.tolist())),
+        )
+
+    def explain_move(self) -> MoveReason | None:
+        """Return why the best candidate moves tiles, with the gain that the roll-outs predict."""
+        best, (decision, path, has_move) = self.best, self.best.proposal
+        if not (has_move and best.is_priced):
+            return decision.reason
+        unmoved_s, index = min(
+            (item.arrival_s if item.is_priced else item.rollout.predict_training_end(), index)
+            for index, item in enumerate(self.required)
+        )
+        end_s, rollout = min(best.arrival_s, 1e9), best.rollout
+        unmoved_s, strategy = min(max(unmoved_s, end_s), 1e9), self._planner.strategy
+        unmoved_action = self.required[index].proposal.decision.action
+        reason = decision.reason or MoveReason(
+            time_s=best.start_s,
+            floor_count=round(path.stock_count or np.median(rollout.snapshots[-1].held_counts)),
+            receiver_count=len(set(path.leaders))
+            if path.stock_count
+            else len(self._snapshot.silent),
+            tile_count=max(rollout.count_moved_tiles(), 1),
+            unmoved_algorithm="",
+            unmoved_remaining_s=0.0,
+            algorithm=strategy.get_option(decision.action).recipe.algorithm,
+            gain_s=0.0,
+            cost_s=0.0,
+            energy_wh=rollout.sum_transfer_energy(),
+            delivery_s=end_s - best.start_s,
+        )
+        return replace(
+            reason,
+            unmoved_algorithm=strategy.get_option(unmoved_action).recipe.algorithm,
+            unmoved_remaining_s=unmoved_s - best.start_s,
+            gain_s=unmoved_s - end_s,
+        )
+
+    def _build_proposer(
+        self, snapshot: PlannerInput, state: PlannerState, excluded: tuple[int, ...] = ()
+    ) -> Proposer:
+        return Proposer(self._planner.get_strategy(snapshot), snapshot, state, excluded)
+
+    def _add_candidates(self, proposals: list[Proposal], snapshot: PlannerInput) -> list[Candidate]:
+        last, candidates = self._state, []
+        has_moved = not np.array_equal(snapshot.held_counts, self._planner.initial_counts)
+        has_table_path = any(item.decision.path_rules.follows_table for item in proposals)
+        for proposal in proposals:
+            decision = replace(
+                proposal.decision,
+                search_s=snapshot.time_s,
+                progress=last.progress.progress,
+                suspect_count=int(snapshot.silent.sum()),
+            )
+            state = replace(last, path=proposal.path, decision=decision, pending_decision=None)
+            excluded_count = len(decision.path_rules.excluded)
+            has_other_leader = excluded_count > len(last.path.rules.excluded)
+            is_change = decision.action.is_in_orbit != last.decision.action.is_in_orbit
+            margin = TUNING.min_move_gain * (proposal.has_move and not has_moved)
+            skips_table = has_table_path and not decision.path_rules.follows_table
+            if has_other_leader or skips_table or (is_change and snapshot.round_count):
+                margin += TUNING.min_change_gain
+            rollout = Rollout(self._planner, snapshot, state, self._max_step_count)
+            pace = last.pace.blame_leader(excluded_count) if has_other_leader else last.pace
+            candidates.append(Candidate(proposal, rollout, self._snapshot.time_s, margin, pace))
+        self.candidates += candidates
+        return candidates
+
+    def _is_ground_sooner(self) -> bool:
+        """Return whether the lease should end, including the wait for its final report."""
+        snapshot, world, planner = self._snapshot, self._planner.world, self._planner
+        limit_s = math.exp(min(self.best.cost - TUNING.min_change_gain, 30))
+        cost = planner.strategy.get_current_option(self._state).demand.cost
+        bits, span_s = (
+            count_final_bits(planner.scenario, cost),
+            min(limit_s, planner.strategy.max_span_s),
+        )
+        arrival_s = estimate_arrival(world, snapshot, world.satellite_count, bits, span_s)
+        if arrival_s >= min(snapshot.time_s + limit_s, world.energy.end_s):
+            return False
+        later = delay_snapshot(replace(snapshot, leader=None), world, arrival_s - snapshot.time_s)
+        ended = replace(self._state, decision=replace(self._state.decision, ends_lease=True))
+        proposer = self._build_proposer(later, ended)
+        self._add_candidates(proposer.list_required() + proposer.list_moves(), later)
+        self._price_candidates()
+        best = self._find_best() or self.best
+        return not (best.is_in_orbit or best.overspending_cost > self.best.overspending_cost)
+
+    def _may_gain_from_data(self, required: Candidate) -> bool:
+        """Return whether ideal data could make the aggregator of required beat the best so far."""
+        if self._planner.scenario.planner.policy != "planned":
+            return False
+        decision, best = required.proposal.decision, self._find_best()
+        ideal_s = decision.ideal_s * math.exp(TUNING.min_move_gain)
+        if best is None:
+            return ideal_s < decision.outcome.time_s
+        if required.is_priced:  # Part of the cost model's error applies to ideal data too.
+            error = (required.arrival_s - required.start_s) / decision.outcome.time_s
+            ideal_s *= min(error, USUAL_ESTIMATE_RATIO) if error > 1 else 1.0
+        return math.log(ideal_s) < best.cost - best.margin
+
+    def _price_candidates(self) -> None:
+        """Roll each candidate out until it has finished, or the best one has.
+
+        A move can be ruled out by a later roll-out, so those that it has ended get a second turn.
+        """
+        horizon_s = self._planner.scenario.training.horizon_s
+        for candidate in 2 * sorted(self.candidates, key=_get_estimate):
+            best, rollout = self._find_best(), candidate.rollout
+            limit_s = math.exp(min(best.cost - candidate.margin, 700)) if best else math.inf
+            if candidate.is_priced or not (rollout.steps or self._may_win(candidate, limit_s)):
+                continue
+            rollout.advance(end_s := candidate.start_s + limit_s)
+            candidate.is_priced = rollout.is_complete and (
+                rollout.predict_training_end() <= end_s or end_s > horizon_s
+            )
+
+    def _may_win(self, candidate: Candidate, limit_s: float) -> bool:
+        ideal_s = candidate.proposal.decision.ideal_s
+        if candidate.proposal.has_move:
+            return self._has_work_left() and ideal_s <= USUAL_ESTIMATE_RATIO * limit_s
+        return not MAX_ESTIMATE_RATIO * limit_s < ideal_s < math.inf
+
+    def _has_work_left(self) -> bool:
+        """Return whether a further move may be rolled out. The first always is."""
+        work = sum(item.rollout.work for item in self.candidates if item.proposal.has_move)
+        return work * self._planner.world.satellite_count < MAX_MOVE_WORK
+
+    def _find_best(self) -> Candidate | None:
+        """Return the priced candidate with the least cost. The first proposal wins a tie."""
+        priced = [item for item in self.candidates if item.is_priced]
+        return min(filter(self._has_gain, priced), key=lambda item: item.cost, default=None)
+
+    def _has_gain(self, candidate: Candidate) -> bool:
+        """Return False for a first move that speeds up no training under its aggregator."""
+        if not candidate.proposal.has_move or self._snapshot.round_count:
+            return True
+        return all(
+            item.overspending_cost or _trains_faster(candidate, item.rollout)
+            for item in self.required
+            if item.is_priced and item.is_in_orbit == candidate.is_in_orbit
+        )
+
+
+def _restrict_move(candidate: Candidate) -> Proposal:
+    """Return the proposal whose move leaves the budget that the rest of candidate has needed."""
+    decision, training_wh = candidate.proposal.decision, candidate.training_wh
+    outcome = decision.outcome._replace(training_wh=training_wh, transfer_wh=0.0)
+    reserved_wh = candidate.lease_energy.compute_min_budget(training_wh) - training_wh
+    decision = replace(decision, outcome=outcome, reserved_wh=reserved_wh)
+    return candidate.proposal._replace(decision=decision)
+
+
+def _trains_faster(move: Candidate, unmoved: Rollout) -> bool:
+    """Return whether move gains its margin without luck at a ground pass or in an extrapolation."""
+    rollout, ratio = move.rollout, math.exp(move.margin)
+    if rollout.progresses[-1] < 1:
+        if rollout.error or rollout.end_s >= rollout.planner.scenario.training.horizon_s:
+            return True  # Its cost extrapolates nothing.
+        end_s = min(rollout.end_s, unmoved.end_s)
+        return rollout.measure_pace(end_s) > ratio * unmoved.measure_pace(end_s)
+    duration_s = rollout.predict_training_end() - move.start_s
+    return ratio * duration_s <= unmoved.predict_training_end() - move.start_s
+
+
+def _get_estimate(candidate: Candidate) -> float:
+    return candidate.proposal.decision.outcome.time_s

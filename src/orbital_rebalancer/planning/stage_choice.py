@@ -1,0 +1,82 @@
+"""The stage of each round. training/stage_release.py has the rule that follows the accuracies."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.training.cost import RoundCost
+from orbital_rebalancer.training.stage_release import CRITICAL_SAMPLE_COUNT, StageProgress
+
+MAX_UNEVALUATED_PROGRESS = 1.5
+"""A stage is released after this multiple of the job's predicted rounds without an accuracy.
+
+A leader that is out of the ground's reach could otherwise stall until the next pass.
+"""
+
+
+def select_stage(
+    snapshot: PlannerInput, state: PlannerState, stages: Sequence[Stage], target_accuracy: float
+) -> None:
+    """Start a new job in the first of stages, or release the present one if that is due.
+
+    A job that has begun with the whole model, as all those of earlier releases have, keeps it.
+    """
+    current, progress = state.stage_progress, state.progress
+    if not (snapshot.planner_state or snapshot.round_count):
+        state.stage_progress = StageProgress(stages[0])
+    elif current.stage is not Stage.WHOLE:
+        evaluated_progress = max(progress.evaluated_progress, state.stage_start_progress)
+        is_overdue = progress.progress - evaluated_progress > MAX_UNEVALUATED_PROGRESS
+        if is_overdue or current.is_exhausted(target_accuracy):
+            state.stage_progress = current.start_stage(stages[stages.index(current.stage) + 1])
+            state.stage_start_progress = progress.progress
+
+
+def record_stage_rounds(
+    snapshot: PlannerInput,
+    state: PlannerState,
+    draft: RoundDraft,
+    costs: Sequence[RoundCost],
+    repeat_count: int = 1,
+) -> None:
+    """Add repetitions of draft. costs are those of the present stage and of the later ones."""
+    if len(costs) == 1:
+        return
+    totals, held_counts = draft.sample_totals, snapshot.held_counts
+    class_counts = np.ceil(totals / np.maximum(held_counts.sum(1), 1) @ held_counts)
+    round_s, first = draft.forest.deadline_s - snapshot.time_s, snapshot.round_count + 1
+    state.stage_progress = state.stage_progress.add_rounds(
+        class_counts.astype(np.int64),
+        range(first, first + repeat_count),
+        _estimate_time_ratio(draft, round_s, *costs[:2]),
+        round_s,
+    )
+
+
+def _estimate_time_ratio(
+    draft: RoundDraft, round_s: float, cost: RoundCost, next_cost: RoundCost
+) -> float:
+    """Return the time of the next stage over that of draft's, if each has its best round size.
+
+    Rounds with the overhead F, in which the critical samples take S, need (√F + √S)² in all.
+    """
+    training_s = float((draft.training["end_s"] - draft.training["start_s"]).max())
+    critical_s = training_s * CRITICAL_SAMPLE_COUNT / float(draft.sample_totals.sum())
+    overhead_s = max(round_s - training_s, 0.0)
+    hops = draft.hops[draft.hops["has_model"]]
+    durations_s, is_sum = hops["end_s"] - hops["start_s"], hops["kind"] == HopKind.REDUCE
+    # Relays forward a tensor as it arrives, so its slowest hop sets its time.
+    added_s = (
+        durations_s[~is_sum].max(initial=0) * (next_cost.broadcast_bits / cost.broadcast_bits - 1)
+        + durations_s[is_sum].max(initial=0) * (next_cost.update_bits / cost.update_bits - 1)
+        + (next_cost.step_s - cost.step_s if draft.step_s else next_cost.server_s - cost.server_s)
+    )
+    next_critical_s = critical_s * next_cost.sample_cost / cost.sample_cost
+    next_root = math.sqrt(max(overhead_s + added_s, 0.0)) + math.sqrt(next_critical_s)
+    return (next_root / (math.sqrt(overhead_s) + math.sqrt(critical_s))) ** 2
