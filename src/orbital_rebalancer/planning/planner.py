@@ -445,8 +445,9 @@ class Planner:
         if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
         # If a link is still down, the satellites behind it become suspects.
-        without_failures = replace(snapshot, failed_links=())
-        if snapshot.failed_links and (retry := draft_from(without_failures))[1] < limit_s:
+        without_failures = replace(snapshot, failed_links=(), slow_rates=())
+        has_failures = snapshot.failed_links or snapshot.slow_rates
+        if has_failures and (retry := draft_from(without_failures))[1] < limit_s:
             return retry[0]
         if draft and snapshot.silent.sum() > state.silent_count:
             # New suspects may have restarted. If a short round needs them, probe them first.
