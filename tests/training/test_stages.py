@@ -1,5 +1,6 @@
 """A stage computes the function and the gradient of its expansion, with fewer operations."""
 
+import copy
 import dataclasses
 
 import msgspec
@@ -56,7 +57,7 @@ def build_varied_module():
 
 
 def build_pooled_module():
-    return build_module(nn.Conv2d(8, 32, 3, padding=1), channel_count=32)
+    return build_module(nn.Conv2d(8, 32, 2), channel_count=32)
 
 
 def build_named_model(name, spec=SPEC):
@@ -258,17 +259,19 @@ def test_crops_are_squares_of_their_tiles_at_every_position():
 
 
 @pytest.mark.parametrize(
-    ("layers", "expected"),
+    ("pooling", "padding", "expected"),
     [
-        (lambda: [nn.Flatten(), nn.Linear(8 * 16 * 16, 3)], ()),
-        (lambda: [nn.AvgPool2d(10), nn.Flatten(), nn.Linear(8, 3)], (Stage.LARGE_CROP,)),
+        (nn.AdaptiveAvgPool2d(1), 0, CROPS),
+        (nn.AdaptiveAvgPool2d(1), 1, ()),
+        (nn.AvgPool2d(10), 0, (Stage.LARGE_CROP,)),
+        (nn.AvgPool2d(14), 0, ()),
     ],
 )
-def test_module_gets_only_the_crops_that_it_accepts(layers, expected):
-    def build_unpooled_module():
-        first, second = nn.Conv2d(3, 8, 1), nn.Conv2d(8, 8, 3, padding=1)
-        return nn.Sequential(first, second, *layers())
+def test_module_gets_only_the_crops_that_it_accepts_without_padding(pooling, padding, expected):
+    def build_custom_module():
+        first, second = nn.Conv2d(3, 8, 1), nn.Conv2d(8, 8, 3, padding=padding)
+        return nn.Sequential(first, second, copy.deepcopy(pooling), nn.Flatten(), nn.Linear(8, 3))
 
-    layout = TorchModel("test", build_unpooled_module, SPEC).layout
+    layout = TorchModel("test", build_custom_module, SPEC).layout
     scenario = apply_overrides(Scenario(), {"training.grow_kernels": True})
     assert tuple(stage for stage in list_stages(scenario, layout) if stage in CROPS) == expected

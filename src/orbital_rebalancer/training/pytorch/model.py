@@ -173,8 +173,15 @@ class TorchModel:
             self._monitor = DeterminismMonitor(model_name, self._module, self._generators, buffers)
 
     def _trace_crop(self, images: torch.Tensor, spec: TileSpec) -> ParameterLayout | None:
-        """Return None if the module fails on crops of images, as one without pooling does."""
+        """Return None if the module fails on crops of images, as one without pooling does.
+
+        Also return None if a convolution pads, because a crop then has other features than its
+        part of the tile (journal/growing-kernels.md).
+        """
         module, crops = self._module, images[..., : spec.tile_size, : spec.tile_size].contiguous()
+        layers = (layer for layer in module.modules() if isinstance(layer, torch.nn.Conv2d))
+        if any(any(layer._reversed_padding_repeated_twice) for layer in layers):
+            return None
         with preserve_state(module), suppress(Exception):
             layout, _ = trace_layout(module, self._select_tensors(module), crops)
             checks.check_logits(module, crops, spec.class_count)
