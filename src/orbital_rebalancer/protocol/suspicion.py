@@ -91,6 +91,11 @@ def infer_failures(
     silent, suspects = known.silent.copy(), known.suspects.copy()
     silent[list(reduce_parents)] = True
     silent[list(responders)] = suspects[list(responders)] = False
+    for kind, source, _ in missed_hops:
+        # A round, and any plan for silent satellites, omits only those that no link reaches.
+        is_omitted = kind == NO_CARRIER and source < len(silent) and source not in plan_parents
+        if is_omitted and (silent[source] or len(schedule.training)):
+            silent[source] = suspects[source] = True
     dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
     new_links = [
         hop[1:]
