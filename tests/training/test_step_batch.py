@@ -16,7 +16,7 @@ from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.recipes import build_recipe
 from orbital_rebalancer.training.round import build_broadcast
 from orbital_rebalancer.training.server_state import initialize_state
-from orbital_rebalancer.training.step_batch import StepBatch
+from orbital_rebalancer.training.step_batch import start_in_batches
 
 MODELS = [("patch_cnn", Stage.WHOLE), ("patch_cnn", Stage.TIED), ("mlp", Stage.WHOLE)]
 SHAPES = [(16, 3, 10), (8, 2, 3), (4, 1, 2), (12, 13, 45)]
@@ -48,14 +48,7 @@ def build_steps(model, recipe, sample_counts, seed=0):
 
 
 def start_batches(steps):
-    client, functions = SharedClient(), []
-    batch = StepBatch(client)
-    for step in steps:
-        batch.add_step(step)
-        if batch.is_full or step is steps[-1]:
-            functions += batch.start_steps()
-            batch = StepBatch(client)
-    return functions
+    return list(start_in_batches(SharedClient(), steps))
 
 
 def encode_result(result):

@@ -30,6 +30,9 @@ from orbital_rebalancer.runtime.process_health import ProcessState, describe_exi
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.unsynced_files import mark_unsynced, sync_marked_files
 
+GC_ALLOCATION_COUNT = 10_000
+"""A round's objects outlive the default of 700, so collections would take 3% of the time."""
+
 
 class _ProgressReport(msgspec.Struct, frozen=True, tag=True):
     progress: Progress
@@ -46,6 +49,7 @@ def _run_nodes(host: Host, is_fresh: bool, step_counts: memoryview, control: soc
 
     nodes = InProcessHost(host, is_fresh, send_progress)
     gc.freeze()
+    gc.set_threshold(GC_ALLOCATION_COUNT)
     try:
         while nodes.run_step():
             step_counts[0] += 1

@@ -4,7 +4,7 @@ No bit of a step's result depends on the steps that it is computed with.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 from orbital_rebalancer.training.client_round import ClientResult, ClientRound, SharedClient
@@ -45,6 +45,19 @@ class StepBatch:
         return [
             partial(_finish_step, step, functions[index]) for index, step in enumerate(self._steps)
         ]
+
+
+def start_in_batches(
+    client: SharedClient, steps: Iterable[LocalStep]
+) -> Iterator[Callable[[], ClientResult]]:
+    """Yield a function with the result of compute_result for each of steps, which is read ahead."""
+    batch = StepBatch(client)
+    for step in steps:
+        batch.add_step(step)
+        if batch.is_full:
+            yield from batch.start_steps()
+            batch = StepBatch(client)
+    yield from batch.start_steps()
 
 
 def _start_pass(

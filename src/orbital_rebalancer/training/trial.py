@@ -28,6 +28,7 @@ from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.round import apply_update, build_broadcast
 from orbital_rebalancer.training.sampler import compute_sample_counts
 from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.training.step_batch import start_in_batches
 from orbital_rebalancer.training.trainer import Trainer
 
 POOL_BYTES = 256_000_000
@@ -106,8 +107,8 @@ class Trial:
         class_offsets = [CLASS_ID_COUNT * index for index in range(held_counts.shape[1] + 1)]
         stop_ids = held_counts.cumsum(axis=0) + class_offsets[:-1]
         bounds = np.stack([stop_ids - held_counts, stop_ids], axis=-1)
-        updates: list[PackedUpdate] = []
-        for satellite in np.flatnonzero(sample_counts.any(axis=1)).tolist():
+
+        def draw_step(satellite: int) -> LocalStep:
             step = LocalStep(
                 model,
                 recipe,
@@ -121,8 +122,14 @@ class Trial:
             step.draw_tiles(held)
             indices = step.tile_ids % CLASS_ID_COUNT % self._pool.shape[1]
             step.tiles = self._pool[step.labels, indices]
+            return step
+
+        updates: list[PackedUpdate] = []
+        trainers = np.flatnonzero(sample_counts.any(axis=1)).tolist()
+        functions = start_in_batches(self._client, map(draw_step, trainers))
+        for satellite, compute_result in zip(trainers, functions, strict=True):
             with self._limit_call(f"local training with {recipe.algorithm!r} in the pilot"):
-                result = step.compute_result(self._client.compute_update)
+                result = compute_result()
             self._client_states[satellite] = result.client_state
             updates.append(result.update)
             if len(updates) == MAX_PENDING_UPDATES:
