@@ -31,8 +31,11 @@ The commit log, the tensors, the contact plan and the injector's files are synce
 
 ## Equality
 
-`tests/cluster/test_engines.py` compares all summary keys but the wall-clock ones on nine scenarios. Seven further seeds with random
+`tests/cluster/test_engines.py` compares all summary keys but the wall-clock ones on varied scenarios. Seven further seeds with random
 faults of all kinds, with and without an archive, a leader in orbit and a standby coordinator, gave equal summaries too.
+
+The same file kills the engine in the middle of rounds with scheduled faults, and compares the commits after `resume`. Eight further
+jobs with node, disk and random faults or a leader in orbit were each killed ten times. All committed the same entries and passed `check`.
 
 ## Cost
 
@@ -51,8 +54,9 @@ Tests shared the cores during the first pair, and a profile during part of the s
 The large job has only two pairs, and was not run to its target.
 
 The guess that one process is always cheaper was wrong. With nine satellites it took 0.3 to 1.1 s more CPU time in each pair. The cause was not examined.
+After the changes below, seven alternating pairs had medians of 5.7 s in-process (5.3 to 6.0) and 5.8 s with processes (4.7 to 7.3).
 
-## Profile
+## The first profile
 
 This is the engine's process in the large job, sampled on its CPU clock: 43.8 s of user time, 6.3 s of system time, and a peak
 of 159 MiB. That is about 6 ms per satellite and round. Shares include callees.
@@ -70,9 +74,41 @@ of 159 MiB. That is about 6 ms per satellite and round. Shares include callees.
 The modules with the most time of their own, including the libraries that they call, are `storage/disk.py` (9.7%), `training/packing.py` (8.4%),
 `training/round.py` (7.6%), `training/update_codec.py` (7.1%), `protocol/satellite.py` (5.8%) and `training/replay.py` (5.3%).
 
+## Making it cheaper
+
+[The training step](local-step.md) came first. The table has the CPU time of the engine's process in 22 rounds of `examples/orbit.toml`.
+Both versions ran at the same time on a loaded machine, and gave the same model.
+
+| Change | Before | After |
+|---|---|---|
+| Train in batches once no message is pending, decode a broadcast once, and keep up to 8 files of a satellite open instead of 2 | 34.4, 36.9, 37.2 s | 25.3, 26.2, 27.0 s |
+| Collect garbage after 10,000 allocations instead of 700, and write the history only before a message that follows an unwritten event | 26.0, 27.2, 28.1 s | 25.9, 26.7, 26.9 s |
+
+Reopening files had taken 4.5% of the engine's samples. The collections fell from 0.78 to 0.40 s, which explains nearly all of the second
+row. So the history is still written after every step, which is the simpler rule.
+
+| Also tried or examined | Finding |
+|---|---|
+| A threshold of 100,000 allocations | No collection ran, and the peak memory rose from 240 to 324 MiB. |
+| Keeping glibc from trimming its heap | 31,000 page faults instead of 39,000, and no measurable gain. |
+| Delivering a message without decoding its frame | Not built. Decoding takes 3%, and satellites would share arrays that real processes copy. |
+| Sharing the standbys' repetition of the server's step | Not built. Each standby is meant to compute that state itself. |
+
+The profile is now flat. No function has over 2.5% of the samples to itself. The training step with the addition of sums has 23%.
+
+## Grids
+
+A grid gives an in-process run one core. Its memory estimate has no process for each satellite. These peaks of the summed PSS
+include `check`, and set its constants:
+
+| Job | Peak |
+|---|---|
+| The built-in scenario, 16 satellites | 161 MiB |
+| The same with `conv_net` | 713 MiB |
+| `examples/orbit.toml`, 22 rounds | 375 MiB |
+| The same with 2,000 satellites and synthetic images, 5 rounds | 453 MiB |
+
 ## What is left
 
-- The gradient is only 7%, so batching it alone gains little. The codecs, the packing and the client state files cost more.
-- Every satellite decodes the same broadcast. The model workers already cache that result.
-- A grid still starts one run per two cores, and estimates memory and process limits as for real processes. The engine uses one core.
-- The initial tiles are still provisioned as files.
+Outside the engine, a checked cell of the reference job spent 6.5 s on its forecast and 5.3 s on `check`, against 94 s for the engine's 85 rounds.
+That was under load, and before the satellite's other work became cheaper. Every cell also starts its own interpreter.
