@@ -6,8 +6,9 @@ from itertools import combinations
 import numpy as np
 from msgspec.structs import replace
 
+from orbital_rebalancer.protocol.orbit.grants import GrantSender
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Delivery
+from orbital_rebalancer.records.log import Delivery, Succession
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
@@ -93,6 +94,21 @@ def list_records(cluster, record_type):
 
 def list_version_times_s(cluster):
     return [record.time_s for record in list_records(cluster, Delivery) if record.checkpoints]
+
+
+def list_grantees(cluster):
+    """Return the satellites that have started from a Grant, as holders or as rescuers."""
+    successions = list_records(cluster, Succession)
+    return [item.leader for item in successions if item.cause in ("lease", "rescue")]
+
+
+def forbid_rescuers(patch):
+    """Let the planner name no rescuer, so that the ground revokes the lease of a silent leader."""
+
+    @wrap_function(patch, GrantSender, "plan_rescue")
+    def plan_rescue(original, sender):
+        result = yield from original(sender)
+        return replace(result, schedule=replace(result.schedule, successor=None))
 
 
 def get_violation_codes(cluster):

@@ -1,4 +1,4 @@
-"""The summary of a run on real processes whose leader lost its lease by silence."""
+"""The summary of a run whose silent leader was replaced by a rescuer, or lost its lease."""
 
 import pytest
 from checker.conftest import SETTINGS, record_run
@@ -12,9 +12,7 @@ from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.runs.log_summary import read_summary
 
 
-@pytest.fixture(scope="module")
-def directory(tmp_path_factory):
-    tmp_path = tmp_path_factory.mktemp("revoked")
+def record_crash(tmp_path, further_settings):
     rows = [f"gs0,sat{index},0,9000,1e9" for index in range(3)]
     rows += [f"sat{first},sat{second},0,9000,1e9" for first, second in ((0, 1), (0, 2), (1, 2))]
     contacts, faults = tmp_path / "contacts.csv", tmp_path / "faults.csv"
@@ -32,10 +30,28 @@ def directory(tmp_path_factory):
         "planner.policy": "none",
     }
     defaults = {key: value for key, value in SETTINGS.items() if not key.startswith("ground.")}
-    return record_run(tmp_path / "run", defaults | settings)
+    return record_run(tmp_path / "run", defaults | settings | further_settings)
 
 
-def test_revoked_leader_is_counted_as_silenced_and_missed(directory):
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return record_crash(tmp_path_factory.mktemp("rescued"), {})
+
+
+@pytest.fixture(scope="module")
+def revoked_directory(tmp_path_factory):
+    """The lease lasts for four orbits, so it has expired when the probe is overdue."""
+    return record_crash(tmp_path_factory.mktemp("revoked"), {"constellation.period_s": 5})
+
+
+def test_revoked_leader_is_silent(revoked_directory):
+    summary = read_summary(RunDirectory(revoked_directory))
+    assert (summary["silenced_count"], len(summary["silent_satellites"])) == (1, 1)
+    assert summary["recovery_s"] > 10 > summary["store_and_forward_s"]
+    assert check_run(revoked_directory).violations == []
+
+
+def test_replaced_leader_is_counted_as_silenced_and_missed(directory):
     summary = read_summary(RunDirectory(directory))
     assert (summary["silenced_count"], len(summary["silent_satellites"])) == (1, 1)
     assert summary["missed_update_count"] > 0
@@ -43,15 +59,15 @@ def test_revoked_leader_is_counted_as_silenced_and_missed(directory):
 
 
 @pytest.mark.parametrize("suspect", range(-1, 4))
-def test_revocation_may_name_only_the_leader_as_a_suspect(directory, suspect):
-    run = Recording.from_directory(directory)
+def test_revocation_may_name_only_the_leader_as_a_suspect(revoked_directory, suspect):
+    run = Recording.from_directory(revoked_directory)
     lease = run.find_record(Lease, lambda record: isinstance(record.suspect, int))
     run.edit_record(lease, suspect=suspect)
     messages = [violation.message for violation in run.check().violations]
     assert any("names the suspect" in message for message in messages) == (suspect != lease.suspect)
 
 
-def test_wait_for_the_revocation_counts_as_recovery(directory):
+def test_wait_for_the_next_leader_counts_as_recovery(directory):
     summary = read_summary(RunDirectory(directory))
     assert summary["recovery_s"] > 10 > summary["store_and_forward_s"]
     (effect,) = list_fault_effects(read_run(RunDirectory(directory)))

@@ -2,49 +2,12 @@
 
 import pytest
 from known_issues.support import guard_setup, mark_known_issue
-from orbit_support import (
-    build_fault,
-    build_mesh_job,
-    run_job,
-    write_contacts,
-)
-from protocol.orbit.test_failed_leaders import (
-    list_holders,
-    list_parcels,
-    list_station_rows,
-    write_rows,
-)
 from protocol.orbit.test_restoration_between_leases import run_extended_job
 from protocol.test_last_copies import RECEIVER, SENDER, build_move, replace_disk
 
 from orbital_rebalancer.base.ranges import subtract_ranges
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.history import Deleted
-
-
-@mark_known_issue("no relay keeps all of a checkpoint whose parcels took different relays")
-def test_new_lease_needs_no_uplink_after_a_checkpoint_through_two_relays(tmp_path):
-    contacts = write_contacts(tmp_path, list_station_rows("gs0", [2, 3], 1e6))
-    with guard_setup():
-        job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 700})
-        cluster = run_job(job, [build_fault("crash", (0,), 200, 9000)])
-        assert len(list_holders(cluster)) == 2
-        parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
-        assert {2, 3} <= {item.source for item in parcels}
-    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
-
-
-@mark_known_issue("a keeper that is not connected to the planner's holder cannot supply its model")
-def test_new_lease_needs_no_uplink_if_the_keeper_is_disconnected(tmp_path):
-    rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
-    rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
-    with guard_setup():
-        job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
-        cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
-        assert len(list_holders(cluster)) == 2
-        parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
-        assert 1 in {item.source for item in parcels}
-    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
 
 
 @mark_known_issue("a release rests on the owner's last report, so later damage loses the tile")

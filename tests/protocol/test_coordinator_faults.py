@@ -3,7 +3,14 @@
 from dataclasses import replace
 
 import pytest
-from orbit_support import build_cluster, build_mesh_job, get_violation_codes, list_records, run_job
+from orbit_support import (
+    build_cluster,
+    build_mesh_job,
+    forbid_rescuers,
+    get_violation_codes,
+    list_records,
+    run_job,
+)
 from protocol.orbit.test_failed_leaders import run_planned_job
 from protocol.orbit.test_job_end import extend_job
 
@@ -64,8 +71,9 @@ def test_outage_that_the_horizon_cuts_short_is_charged_in_full_by_an_extension(t
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_lease_does_not_end_during_an_outage_of_the_ground(tmp_path, is_restarted):
+def test_lease_does_not_end_during_an_outage_of_the_ground(tmp_path, monkeypatch, is_restarted):
     """The ground would otherwise lead epochs while all of its stations are out."""
+    forbid_rescuers(monkeypatch)
     job = build_mesh_job(tmp_path, **{"training.horizon_s": 250, "planner.policy": "none"})
     crash = Fault(25, "crash", (0,), False, 9000)
     revocation_s = list_records(run_job(job, [crash]), Lease)[1].time_s

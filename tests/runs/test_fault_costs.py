@@ -82,16 +82,18 @@ def test_disk_fault_has_the_losses_that_only_the_final_verification_finds(tmp_pa
 
 
 def test_rounds_of_a_revoked_lease_are_abandoned_if_the_ground_then_leads(tmp_path):
-    rows = [f"sat{first},sat{second},0,9000,2e9,2e9" for first, second in combinations(range(6), 2)]
+    """From 60 s on, only the ground reaches several satellites, so no rescuer is worth sending."""
+    rows = [f"sat{first},sat{second},0,60,2e9,2e9" for first, second in combinations(range(6), 2)]
+    rows += [f"gs{index},sat{index},60,9000,1e9,1e9" for index in range(1, 6)]
     header = "source,target,start_s,end_s,rate_bps,reverse_rate_bps"
     files = {
-        "contacts.csv": [header, *rows, "gs0,sat3,0,9000,2e8,1e9"],
-        "faults.csv": ["time_s,kind,target,duration_s", "50,partition,sat0,9000"],
+        "contacts.csv": [header, *rows, "gs0,sat3,0,60,2e7,1e9"],
+        "faults.csv": ["time_s,kind,target,duration_s", "10,partition,sat0;sat1;sat2;sat4;sat5,50"],
         "scenario.toml": [AUTO_SCENARIO],
     }
     result = run_files(tmp_path, files)
     leaders = list(result.rounds["leader"])
-    assert (leaders[0], leaders[-1]) == ("sat0", "ground")
+    assert leaders[0] != leaders[-1] == "ground"
     assert result.summary["abandoned_round_count"] > result.summary["surplus_round_count"] == 0
 
 

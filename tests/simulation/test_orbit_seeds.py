@@ -17,7 +17,7 @@ from orbital_rebalancer.simulation.results import run_seed
 FEATURES = (
     "concurrent_plans deletion_on_lost_fork finish_reached fork fragmented_grant fragmented_report "
     "handover lease_return lost_handoff repeated_provisional_handoff restart revocation takeover "
-    "tile_return"
+    "tile_return rescue model_request checkpoint_order model_uplink resignation"
 )
 
 

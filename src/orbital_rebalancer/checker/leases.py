@@ -133,7 +133,11 @@ class LeaseCheck:
         if self._step_ends_s.get((node, round_epoch), math.inf) <= time_s + TIME_TOLERANCE_S:
             return True
         start_s = self._get_commit_time_s(round_epoch)
-        return self._has_tensor(node, round_epoch, self._model_byte_count, start_s, time_s)
+        spec = self._log.epochs[round_epoch - 1].spec if round_epoch else None
+        # The state is in the stage of its round, whose broadcast has as many values.
+        encoding = self._encodings.get(spec.broadcast_hash) if spec else None
+        byte_count = 4 * encoding.element_count if encoding else self._model_byte_count
+        return self._has_tensor(node, round_epoch, byte_count, start_s, time_s)
 
     def _has_version(self, node: int, round_epoch: int, lease_s: float, time_s: float) -> bool:
         """Whether the model of a lease came with its Grant, or node has relayed that checkpoint."""
@@ -186,15 +190,38 @@ class LeaseCheck:
         if parent.lease is None:
             message = f"{subject}, but its chain has no lease"
             self._findings.add_violation("leader-without-lease", message)
-        elif not self._has_entry(leader, parent, time_s):
+        elif cause != "rescue" and not self._has_entry(leader, parent, time_s):
             message = f"{subject}, before the entry that it extends has reached it"
             self._bundles.report_absent("leader-without-lease", message, parent.time_s, time_s)
-        lease_s = parent.lease.time_s if parent.lease else parent.time_s
-        is_from_lease = self._get_commit_time_s(parent.round_epoch) <= lease_s
+        if cause == "rescue":
+            self._check_rescue(succession, parent, subject)
+            return
+        grant_s = _find_grant_s(parent)
         if not (
-            (is_from_lease and self._has_version(leader, parent.round_epoch, lease_s, time_s))
+            (grant_s is not None and self._has_version(leader, parent.round_epoch, grant_s, time_s))
             or (parent.leader is not None and self._has_state(leader, parent.round_epoch, time_s))
         ):
+            message = f"{subject}, before the model of round {parent.round_count} has reached it"
+            start_s = self._get_commit_time_s(parent.round_epoch)
+            self._bundles.report_absent("leader-without-state", message, start_s, time_s)
+
+    def _check_rescue(self, succession: Succession, parent: ChainState, subject: str) -> None:
+        """A rescuer starts from a head that was committed when its Grant left, and its version."""
+        leader, time_s = succession.leader, succession.time_s
+        commits_s = [commit_s for commit_s, states in self._log.deliveries if states[-1] is parent]
+        commit_s = (
+            parent.time_s if isinstance(parent.record, Lease) else min(commits_s, default=math.inf)
+        )
+        if commit_s > time_s:
+            message = f"{subject}, but the ground has not committed the entry that it extends"
+            self._findings.add_violation("leader-without-lease", message)
+        elif not any(
+            item.kind == "Grant" and self._matches_head(item, lambda head: head is parent)
+            for item in self._list_receptions(leader, commit_s, time_s)
+        ):
+            message = f"{subject}, before a Grant of the entry that it extends has reached it"
+            self._bundles.report_absent("leader-without-lease", message, commit_s, time_s)
+        elif not self._has_version(leader, parent.round_epoch, commit_s, time_s):
             message = f"{subject}, before the model of round {parent.round_count} has reached it"
             start_s = self._get_commit_time_s(parent.round_epoch)
             self._bundles.report_absent("leader-without-state", message, start_s, time_s)
@@ -232,6 +259,18 @@ class LeaseCheck:
                 f"version {subject} has {encoding.byte_count} bytes, but {checkpoint.bundle!r} is "
                 f"charged for a tensor of {bundle.count_tensor_bytes()}",
             )
+
+
+def _find_grant_s(state: ChainState) -> float | None:
+    """Return the time of the last Lease or rescued head, unless a round follows it."""
+    round_epoch = state.round_epoch
+    while state.parent and state.round_epoch == round_epoch:
+        if isinstance(state.record, Lease):
+            return state.time_s
+        if isinstance(state.record, Succession) and state.record.cause == "rescue":
+            return state.parent.time_s
+        state = state.parent
+    return None
 
 
 def _get_departure_s(reception: Reception) -> float:

@@ -222,6 +222,8 @@ class Strategy:
 
     def count_granted_model_bits(self, snapshot: PlannerInput, state: PlannerState) -> float:
         """Return the size of the model in a new lease. An untrained one follows from the seed."""
+        if snapshot.has_kept_model:
+            return 0.0
         size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
         size_ratio *= self.get_current_option(state).demand.cost.model_share
         return size_ratio * 8 * self.scenario.training.model_bytes

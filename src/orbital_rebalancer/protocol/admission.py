@@ -184,7 +184,7 @@ def note_refusal(account: Account, header: PlanHeader) -> Account:
         return account
     rival = find_rival(account, header.start_s)
     if lease.leader is not None and account.time_s > header.start_s:
-        rank = lease.number, lease.delivered_epoch, header.model_version, lease.leader
+        rank = lease.number, lease.delivered_epoch, lease.sample_count, lease.leader
         if rival is None or rank >= rival.rank:
             rival = Rival(rank, header.plan_id, header.deadline_s)
     return msgspec.structs.replace(account, lease=max(account.lease, lease.number), rival=rival)

@@ -54,6 +54,7 @@ def build_header(
             reserved_epochs=list_reserved_epochs(state.ledger.transfers),
             takeovers_s=takeovers_s,
             earlier_deadline_s=earlier_deadline_s,
+            sample_count=state.sample_count,
         )
     interval_s = schedule.start_s, schedule.deadline_s
     allowance_wh = 0.0 if plan.attempt else schedule.allowance_wh

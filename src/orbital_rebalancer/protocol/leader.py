@@ -44,8 +44,8 @@ from orbital_rebalancer.protocol.messages import (
     ReportMessage,
     Tag,
 )
+from orbital_rebalancer.protocol.orbit.grants import GRANT_NEED_PREFIX
 from orbital_rebalancer.protocol.orbit.journal import ServiceJournal
-from orbital_rebalancer.protocol.orbit.lease_manager import GRANT_NEED_PREFIX
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.protocol.plan_parts import build_parts, list_hops
 from orbital_rebalancer.protocol.stopping import Stop

@@ -60,6 +60,8 @@ class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By standby, when it takes over unless a later plan has arrived."""
     earlier_deadline_s: float = 0.0
     """Of all plans that have begun. A satellite without a gauge may have admitted any of them."""
+    sample_count: int = 0
+    """Of all rounds of its fork. See Rival."""
 
 
 class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,5 +1,6 @@
 """Constants of a lease that both the protocol and the forecast of its energy use."""
 
+STANDBY_COUNT = 2
 CHECKPOINT_SHARE = 0.02
 """A checkpoint follows each such share of the rounds or of the mission time so far.
 

@@ -249,7 +249,7 @@ class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):
     format_version: int = FORMAT_VERSION
     previous_hash: bytes
     leader: int
-    cause: Literal["lease", "handover", "takeover", "restart"]
+    cause: Literal["lease", "handover", "takeover", "restart", "rescue"]
     time_s: float
     levels_wh: FloatArray
     """The leader's estimate at time_s."""

@@ -63,6 +63,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
     follows_outage: bool = False
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
+    has_kept_model: bool = False
+    """Whether satellites keep the newest version, so that a lease needs no uplink of it."""
     unrestorable_counts: IntArray | None = None
     """Per satellite, the missing tiles without an archive. They need storage if they come back."""
     possibly_leased: tuple[int, ...] = ()

@@ -145,12 +145,12 @@ class Rival(NamedTuple):
     """A plan that a satellite has refused, because another fork occupied it."""
 
     rank: tuple[int, int, int, int]
-    """Its lease, delivered epoch, round count and leader."""
+    """Its lease, delivered epoch, sample count and leader."""
     plan_id: bytes
     deadline_s: float
 
 
-class Account(msgspec.Struct, frozen=True, tag="account"):
+class Account(msgspec.Struct, frozen=True, tag="account", omit_defaults=True):
     """The fencing state and energy account. The last one in the journal is current."""
 
     term: int

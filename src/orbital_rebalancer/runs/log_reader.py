@@ -71,7 +71,7 @@ def _ends_outage(record: Lease | Succession, has_reports: bool) -> bool:
     """has_reports describes the last commit. With reports, a "restart" ends a wait for a limit."""
     if isinstance(record, Lease):
         return record.reason == SILENCE_REASON
-    return record.cause == "takeover" or (record.cause == "restart" and not has_reports)
+    return record.cause in ("takeover", "rescue") or (record.cause == "restart" and not has_reports)
 
 
 def read_genesis(directory: RunDirectory) -> Genesis:

@@ -9,6 +9,13 @@ from orbital_rebalancer.records.history import Debited, Deleted, HistoryEvent, P
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
 
 LEASE_ENDS = {SILENCE_REASON: "revocation", RETURN_REASON: "lease_return"}
+PARCEL_FEATURES = {
+    ("ModelRequest", False): ["model_request"],
+    ("CheckpointOrder", False): ["checkpoint_order"],
+    ("Resignation", False): ["resignation"],
+    ("Grant", True): ["model_uplink"],
+}
+"""By a parcel's kind, and whether it has tensors."""
 
 
 def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -> set[str]:
@@ -46,8 +53,9 @@ def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -
             epochs[event.satellite] = event.epoch
         elif isinstance(event, Deleted) and epochs.get(event.satellite) in lost_epochs:
             features.add("deletion_on_lost_fork")
-        elif isinstance(event, ParcelSent) and event.count > 1:
-            features.add(f"fragmented_{event.kind.lower()}")
+        elif isinstance(event, ParcelSent):
+            features.update([f"fragmented_{event.kind.lower()}"] * (event.count > 1))
+            features.update(PARCEL_FEATURES.get((event.kind, event.tensor_byte_count > 0), ()))
     return features | {name for name, is_met in conditions.items() if is_met}
 
 

@@ -4,6 +4,7 @@ import pytest
 from orbit_support import (
     build_cluster,
     build_fault,
+    list_grantees,
     list_records,
     list_version_times_s,
     wrap_function,
@@ -20,7 +21,7 @@ from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.protocol.effects import InspectCluster
 from orbital_rebalancer.protocol.orbit.calls import Status
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
-from orbital_rebalancer.records.log import Lease, Plan
+from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 
 
@@ -31,7 +32,7 @@ def build_direct_job(directory):
 
 
 @pytest.mark.parametrize("version_count", [0, 2], ids=["before_the_grant", "during_the_lease"])
-def test_lease_of_a_leader_on_a_lost_host_is_revoked(tmp_path, monkeypatch, version_count):
+def test_leader_on_a_lost_host_is_replaced(tmp_path, monkeypatch, version_count):
     @wrap_function(monkeypatch, LeaderExecutor, "execute_effect")
     def stop_leader(original, executor, effect):
         if isinstance(effect, InspectCluster):
@@ -47,7 +48,7 @@ def test_lease_of_a_leader_on_a_lost_host_is_revoked(tmp_path, monkeypatch, vers
     assert_debits_are_counted(cluster)
 
 
-def test_lease_of_a_leader_that_cannot_save_a_probe_is_revoked(tmp_path, monkeypatch):
+def test_leader_that_cannot_save_a_probe_is_replaced(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "handle_call")
     def fail_to_save(original, role, call, term, slot, time_s):
         if role._member.satellite == 0 and time_s > 30:
@@ -56,7 +57,7 @@ def test_lease_of_a_leader_that_cannot_save_a_probe_is_revoked(tmp_path, monkeyp
 
     cluster = build_cluster(build_direct_job(tmp_path))
     run_until(cluster)
-    assert list_records(cluster, Lease)[1].suspect == 0
+    assert list_grantees(cluster) == [0, 3]
     assert max(list_version_times_s(cluster)) > 250
 
 

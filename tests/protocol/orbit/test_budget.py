@@ -10,7 +10,9 @@ from orbit_support import (
     build_cluster,
     build_fault,
     build_mesh_job,
+    forbid_rescuers,
     get_violation_codes,
+    list_grantees,
     list_records,
     run_job,
     wrap_function,
@@ -219,7 +221,8 @@ def test_lost_leader_does_not_end_the_job(tmp_path):
     assert_debits_are_counted(cluster)
 
 
-def test_revoked_leader_costs_only_what_it_has_spent(tmp_path):
+def test_revoked_leader_costs_only_what_it_has_spent(tmp_path, monkeypatch):
+    forbid_rescuers(monkeypatch)
     job = build_budget_job(tmp_path, 10, 2000)
     cluster = run_job(job, [build_fault("partition", (0, 1), 15, 100)])
     assert len(list_records(cluster, Lease)) > 2
@@ -231,19 +234,17 @@ def test_relay_keeps_the_committed_checkpoint_through_a_station_outage(tmp_path)
     settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e9", "gs1,sat3,0,9000,1e9"])
     faults = [build_fault("partition", STATIONS, 60, 360), build_fault("crash", (0,), 345, 9000)]
     cluster = run_job(build_budget_job(tmp_path, None, 500, **settings), faults)
-    leases = [lease for lease in list_records(cluster, Lease) if lease.holder is not None]
     grants = [e for e in cluster.events if isinstance(e, ParcelSent) and e.kind == "Grant"]
-    assert len(leases) == 2
-    assert list_records(cluster, Succession)[-1].leader == leases[1].holder
+    assert list_grantees(cluster) == [0, list_records(cluster, Succession)[-1].leader]
     assert not any(grant.tensor_byte_count for grant in grants)
 
 
-def test_relay_without_the_checkpoint_returns_the_lease_at_once(tmp_path):
+def test_rescuer_without_the_checkpoint_asks_for_it_at_once(tmp_path):
     faults = [build_fault("crash", (0,), 45, 9000), build_fault("wipe_disk", (2, 3), 50, 51)]
     cluster = run_job(build_budget_job(tmp_path, AMPLE_BUDGET_WH, 200), faults)
-    _, revoked, granted, returned, *_ = list_records(cluster, Lease)
-    assert (revoked.holder, returned.reason) == (None, "the leader gave it back")
-    assert returned.time_s < granted.time_s + 1
+    grants = [e for e in cluster.events if isinstance(e, ParcelSent) and e.kind == "Grant"]
+    assert list_grantees(cluster) == [0, 3]
+    assert list_records(cluster, Succession)[1].time_s < grants[2].segments[0][0] + 1
     assert cluster.leader.committed.version_s > 150
     assert_debits_are_counted(cluster)
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from orbit_support import (
     build_fault,
     build_mesh_job,
+    forbid_rescuers,
     get_violation_codes,
     list_records,
     list_version_times_s,
@@ -46,9 +47,9 @@ def commit_any_report(patch):
 
 def test_duplicate_report_is_not_applied_twice(job, monkeypatch):
     @wrap_function(monkeypatch, Courier, "post_bundle")
-    def post_twice(original, self, destination, bundle, routing):
+    def post_twice(original, self, destination, bundle, *arguments):
         for _ in range(1 + isinstance(bundle, Report)):
-            original(self, destination, bundle, routing)
+            original(self, destination, bundle, *arguments)
 
     assert get_violation_codes(run_job(job)) == set()
     commit_any_report(monkeypatch)
@@ -65,6 +66,8 @@ def test_ground_does_not_join_two_forks(job, monkeypatch):
 
 
 def test_lease_entry_keeps_a_revoked_fork_from_committing(job, monkeypatch):
+    forbid_rescuers(monkeypatch)
+
     @wrap_function(monkeypatch, lease_manager, "join_fragments")
     def delay_first_checkpoint(original, fragments):
         """It gets the next lease's number, so that only the hash chain can refuse it."""
@@ -93,10 +96,10 @@ def test_rounds_commit_only_with_their_checkpoint(job, monkeypatch):
     assert "round-without-version" in get_violation_codes(run_job(job))
 
 
-def test_new_lease_follows_when_only_the_losing_fork_survives(job, monkeypatch):
+def test_rescuer_follows_when_only_the_losing_fork_survives(job, monkeypatch):
     faults = [*FORK, build_fault("crash", (0,), 45, 1000)]
     cluster = run_job(job, faults, standbys=(1,))
-    assert list_causes(cluster)[:3] == ["lease", "takeover", "lease"]
+    assert list_causes(cluster)[:3] == ["lease", "takeover", "rescue"]
     assert max(list_version_times_s(cluster)) > 60
     monkeypatch.setattr(lease_manager, "HEARTBEAT_SLACK_S", math.inf)
     assert max(list_version_times_s(run_job(job, faults, standbys=(1,)))) < 60

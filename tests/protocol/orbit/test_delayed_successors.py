@@ -6,6 +6,7 @@ from orbit_support import (
     build_fault,
     build_mesh_job,
     get_violation_codes,
+    list_grantees,
     list_version_times_s,
     run_job,
     wrap_function,
@@ -43,7 +44,7 @@ def test_keeper_that_the_ground_cannot_reach_in_time_gets_no_lease(tmp_path, kee
     rows += ["gs0,sat1,0,50,1e9", "gs0,sat3,200,215,1e9", "gs0,sat3,300,9000,1e9", *keeper_rows]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 400})
     cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
-    assert list_holders(cluster) == [0, 3]
+    assert list_grantees(cluster) == [0, 3]
     assert max(list_version_times_s(cluster)) > 300
     assert get_violation_codes(cluster) == set()
 

@@ -9,6 +9,7 @@ from orbit_support import (
     build_cluster,
     build_fault,
     get_violation_codes,
+    list_grantees,
     list_records,
     list_version_times_s,
     run_job,
@@ -58,7 +59,7 @@ def run_past_round_count(job, faults, round_count):
     [
         [build_fault("crash", (0,), 25, 9000)],
         [build_fault("wipe_disk", (0,), 25, 9000)],
-        [build_fault("crash", (0,), 25, 9000), build_fault("crash", (2,), 150, 9000)],
+        [build_fault("crash", (0,), 25, 9000), build_fault("crash", (3,), 150, 9000)],
     ],
     ids=["crash", "wipe_disk", "two_leaders"],
 )
@@ -66,8 +67,7 @@ def test_budget_of_1_4_times_the_need_survives_a_leader_that_never_returns(tmp_p
     need_wh = sum_debited_wh(run_past_round_count(build_budget_job(tmp_path, None), [], 25).events)
     cluster = run_past_round_count(build_budget_job(tmp_path, 1.4 * need_wh, 1000), faults, 25)
     assert get_finish(cluster).status == "reached"
-    suspects = [lease.suspect for lease in list_records(cluster, Lease) if lease.holder is None]
-    assert suspects[: len(faults)] == [fault.targets[0] for fault in faults]
+    assert list_grantees(cluster)[:-1] == [fault.targets[0] for fault in faults]
     assert_debits_are_counted(cluster)
 
 

@@ -10,7 +10,9 @@ from orbit_support import (
     build_cluster,
     build_fault,
     build_mesh_job,
+    forbid_rescuers,
     get_violation_codes,
+    list_grantees,
     list_records,
     list_version_times_s,
     run_job,
@@ -56,7 +58,8 @@ def build_slow_uplink_job(directory):
     return build_mesh_job(directory, **contacts, **{"training.horizon_s": 500})
 
 
-def test_revoked_leader_is_a_suspect_and_gets_no_further_lease(tmp_path):
+def test_revoked_leader_is_a_suspect_and_gets_no_further_lease(tmp_path, monkeypatch):
+    forbid_rescuers(monkeypatch)
     cluster = run_planned_job(
         build_slow_uplink_job(tmp_path), [build_fault("crash", (0,), 100, 9000)]
     )
@@ -108,7 +111,7 @@ def test_grant_avoids_a_relay_without_crosslinks(tmp_path, has_crashed):
     peers = sorted({0, 1, 2, 3} - {relay})
     faults = [build_fault("link_drop", tuple(sorted((relay, peer))), 20, 9000) for peer in peers]
     cluster = run_planned_job(job, faults + [build_fault("crash", (0,), 200, 9000)] * has_crashed)
-    leaders = [item.leader for item in list_records(cluster, Succession) if item.cause == "lease"]
+    leaders = list_grantees(cluster)
     assert len(leaders) == 2
     assert leaders[1] not in (0, relay)
 
@@ -200,23 +203,25 @@ def test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_pat
     rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
     cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
-    assert list_holders(cluster) == [0, 3]
+    assert list_grantees(cluster) == [0, 3]
+    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
     assert get_violation_codes(cluster) == set()
 
 
 @pytest.mark.parametrize("relays", [[2], [2, 3]], ids=["one_relay", "two_relays"])
-def test_relay_of_all_parcels_of_a_checkpoint_gets_the_lease_without_a_model(tmp_path, relays):
+def test_rescuer_needs_no_uplink_after_a_checkpoint_of_several_parcels(tmp_path, relays):
     contacts = write_contacts(tmp_path, list_station_rows("gs0", relays, 1e6))
     job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 700})
     cluster = build_cluster(job, [build_fault("crash", (0,), 200, 9000)])
-    while len(list_holders(cluster)) < 2:
+    while cluster.leader.journal.time_s < 200 or not isinstance(cluster.events[-1], ParcelSent):
         assert cluster.run_step()
     cluster.restart_job()
     while cluster.run_step():
         pass
     assert min(item.count for item in list_parcels(cluster, "Report") if item.tensor_byte_count) > 1
-    has_uplink = any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
-    assert (list_holders(cluster), has_uplink) == (([0, 2], False), ([0, 3], True))[len(relays) - 1]
+    assert set(relays) <= {item.source for item in list_parcels(cluster, "Report")}
+    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
+    assert list_grantees(cluster) == [0, 3]
     assert max(list_version_times_s(cluster)) > 600
     assert get_violation_codes(cluster) == set()
 

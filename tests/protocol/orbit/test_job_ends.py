@@ -53,7 +53,7 @@ def test_relays_of_the_last_checkpoint_are_known_after_the_budget_is_spent(tmp_p
     manager = LeaseManager(cluster.leader_config, cluster.leader._log)
     assert "training.energy_budget_wh" in cluster.leader._log.finish.reason
     assert cluster.leader.committed.model_version > 0
-    assert manager._list_keepers()
+    assert manager._grants.list_keepers()
 
 
 def test_hops_in_progress_at_the_target_are_debited_before_the_job_ends(tmp_path):

@@ -7,6 +7,7 @@ from orbit_support import (
     build_cluster,
     build_fault,
     build_mesh_job,
+    forbid_rescuers,
     get_violation_codes,
     list_records,
     run_job,
@@ -38,7 +39,8 @@ def test_revoked_leader_does_not_spend_a_lowered_budget(tmp_path, previous_wh):
     assert get_violation_codes(cluster) == set()
 
 
-def test_budget_is_lowered_while_two_leases_train(tmp_path):
+def test_budget_is_lowered_while_two_leases_train(tmp_path, monkeypatch):
+    forbid_rescuers(monkeypatch)
     cluster = build_cluster(build_job(tmp_path, 2000, 100), FAULTS)
     while cluster.leader.committed.lease < 3:
         assert cluster.run_step()

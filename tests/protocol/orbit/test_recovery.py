@@ -10,6 +10,7 @@ from orbit_support import (
     build_cluster,
     build_fault,
     build_mesh_job,
+    forbid_rescuers,
     get_violation_codes,
     list_records,
     list_version_times_s,
@@ -172,7 +173,8 @@ def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch
     assert not cluster.satellites[1].machine.has_replica
 
 
-def test_revoked_fork_does_not_keep_its_satellites_occupied(job):
+def test_revoked_fork_does_not_keep_its_satellites_occupied(job, monkeypatch):
+    forbid_rescuers(monkeypatch)
     cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
     commit = list_records(cluster, Commit)[-1]
     assert commit.leader != 0
@@ -190,7 +192,7 @@ def test_outranked_leader_steps_down_without_the_ground(job, monkeypatch):
         return len({plan.schedule.leader for plan in list_records(cluster, Plan)[-4:]})
 
     assert count_final_leaders() == 1
-    monkeypatch.setattr(orbit_leader, "CONCESSION_DELAY_S", math.inf)
+    monkeypatch.setattr(orbit_leader.OrbitLeader, "_judge_rivals", lambda *_: None)
     assert count_final_leaders() == 2
 
 
@@ -281,7 +283,7 @@ def test_satellite_refuses_a_call_from_before_its_last_debit(job):
 
 
 def test_lease_counts_from_a_grant_that_arrives_early(job, monkeypatch):
-    @wrap_function(monkeypatch, OrbitRole, "_accept_lease")
+    @wrap_function(monkeypatch, OrbitRole, "_accept_grant")
     def plan_a_late_arrival(original, self, grant):
         yield from original(self, replace(grant, notice=replace(grant.notice, expiry_s=math.inf)))
         expiries_s.append(self._replica.notice.expiry_s)
@@ -296,7 +298,8 @@ def test_ground_probes_when_every_satellite_is_a_suspect(job):
     assert len(job.planner.schedule_epoch(snapshot).hops)
 
 
-def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
+def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path, monkeypatch):
+    forbid_rescuers(monkeypatch)
     job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2})
     cluster = build_cluster(job, [build_fault("partition", (0, 1), 15, 400)])
     run_until(cluster, lambda: cluster.leader.committed.lease == 2)
@@ -310,7 +313,7 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
         for item in (cluster, reference)
     )
     assert leases == expected_leases
-    assert [holder for holder, _ in leases] == [0, None, 2]
+    assert [holder for holder, _ in leases] == [0, None, 3]
     committed, expected = cluster.leader.committed, reference.leader.committed
     assert committed.spent_wh == expected.spent_wh
     assert cluster.leader._log.meter.charged_wh == reference.leader._log.meter.charged_wh <= 2

@@ -15,11 +15,11 @@ def test_handoffs_after_a_lost_commit_are_verified_without_a_succession(tmp_path
     lost_commit, begin_tenure = list_records(cluster, Commit)[-1], OrbitLeader._begin_tenure
     assert len(lost_commit.handoffs)
 
-    def close_plan_without_succession(self, plan):
+    def close_plan_without_succession(self, *arguments):
         if self._replica.has_open_plan:
             yield from self._close_open_plan()
         else:
-            yield from begin_tenure(self, plan)
+            yield from begin_tenure(self, *arguments)
 
     monkeypatch.setattr(OrbitLeader, "_begin_tenure", close_plan_without_succession)
     cluster.start_leader()

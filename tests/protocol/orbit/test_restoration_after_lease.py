@@ -30,11 +30,11 @@ def test_first_epoch_after_a_confirmed_stop_is_not_refused(tmp_path):
 
 def test_no_uplink_is_refused_if_the_confirmation_is_lost(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, LeaderOutbox, "_post_bundle")
-    def drop_confirmation(original, self, destination, bundle, routing):
+    def drop_confirmation(original, self, destination, bundle, *arguments):
         return (
             0.0
             if getattr(bundle, "leader", 0) is None
-            else original(self, destination, bundle, routing)
+            else original(self, destination, bundle, *arguments)
         )
 
     settings = SETTINGS | {"training.max_contact_wait_s": 1}

@@ -31,7 +31,7 @@ RANDOM_KINDS = ["crash", "pause", "partition", "link_drop", "wipe_disk", "stale_
     [
         ("handover", 35, (1,), {3: 2}, []),
         ("takeover", 45, (1,), {}, [build_fault("partition", (0, 2, 4), 8, 25)]),
-        ("lease", 70, (), {}, [build_fault("wipe_disk", (0,), 15, 40)]),
+        ("rescue", 70, (), {}, [build_fault("wipe_disk", (0,), 15, 40)]),
     ],
 )
 def test_restart_after_any_step_gives_the_same_run(

@@ -10,10 +10,9 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.records.lease_rules import STANDBY_COUNT as STANDBY_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.training.cost import RoundCost
-
-STANDBY_COUNT = 2
 
 REPLICATION_S = 10.0
 """A standby stays connected to the leader for this long after the round."""

@@ -7,6 +7,7 @@ import msgspec
 
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.lease_rules import (
@@ -64,23 +65,50 @@ class Notice(Bundle, frozen=True, kw_only=True):
 
 
 class Grant(Bundle, frozen=True, kw_only=True):
-    """From the ground to a lease's holder. Without tensors or checkpoint, the seed is the model."""
+    """From the ground to a lease's holder, or to a rescuer."""
 
     state: bytes
     """The compressed CommittedState."""
     notice: Notice
+    has_model: bool = True
+    """If so, the model is tensors. Without any, it follows from the seed."""
     checkpoint: str = ""
-    """The Report whose model the holder has kept since it downlinked it."""
+    """Otherwise, the Report that has the model, if satellites have kept it."""
+    rescue_count: int = 0
+    """Counts the rescuers of this lease. It is 0 for its holder."""
+    probation_end_s: float = 0.0
+    """A rescuer sends no report until then, since one would end the silent leader's fork."""
+
+
+class ModelRequest(Bundle, frozen=True, kw_only=True):
+    """From a satellite with a Grant of head_hash to the ground: at time_s, it lacks the model."""
+
+    holder: int
+    head_hash: bytes
+    time_s: float
+    fragment_keys: tuple[str, ...]
+    """The parcels of an uplink that it has."""
+
+
+class CheckpointOrder(Bundle, frozen=True, kw_only=True):
+    """From the ground to a keeper, which is to send the Report checkpoint on to holder.
+
+    A keeper that lacks it returns this order to the ground.
+    """
+
+    checkpoint: str
+    holder: int
+    suspects: tuple[int, ...]
 
 
 class Heartbeat(Bundle, frozen=True, kw_only=True):
-    """From a leader to the ground, which revokes the lease if the next one fails to arrive."""
+    """From a leader to the ground, which probes it if the next one fails to arrive."""
 
     leader: int | None
     """The satellite to answer. None confirms that the sender no longer leads."""
     next_arrival_s: float
-    withdrawn: list[bytes] = []
-    """The head_hash of each report that is not to be committed, because its fork has conceded."""
+    branch: tuple[bytes, bytes] | None = None
+    """See DownlinkState."""
     busy_until_s: float = 0.0
     """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
 
@@ -144,6 +172,10 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     """Under a budget, when the first heartbeat since the last notice should have an answer."""
     unanswered_wh: float = 0.0
     """The energy of the reports since the last notice, on their planned routes."""
+    probation_end_s: float = 0.0
+    """See Grant."""
+    branch: tuple[bytes, bytes] | None = None
+    """The digests of the last two entries between which another fork may have parted."""
 
 
 class Replication(Bundle, frozen=True, kw_only=True):
@@ -157,11 +189,23 @@ class Replication(Bundle, frozen=True, kw_only=True):
     """When to take over if no later plan has arrived. Infinity dismisses a standby."""
     replica: Replica | None = None
     downlink: DownlinkState | None = None
+    roles: StandbyRoles | None = None
     energy_wh: float = 0.0
-    """Both are set in a handover. No commit has counted this energy yet."""
+    """All three are set in a handover. No commit has counted this energy yet."""
+    appointment: int = 0
+    """See Appointment.first_epoch."""
+    leader: int | None = None
+    """In a dismissal, the destination of the Resignation."""
     parent_hash: bytes = b""
     entries: list[tuple[bytes, bytes]] = []
     notice: Notice | None = None
+
+
+class Resignation(Bundle, frozen=True, kw_only=True):
+    """Answers a dismissal: standby has not taken over under this appointment, and never will."""
+
+    standby: int
+    appointment: int
 
 
 class HandoverFailure(Bundle, frozen=True, kw_only=True):
@@ -170,7 +214,17 @@ class HandoverFailure(Bundle, frozen=True, kw_only=True):
     bundle: str
 
 
-AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure
+AnyBundle = (
+    Notice
+    | Grant
+    | ModelRequest
+    | CheckpointOrder
+    | Heartbeat
+    | Report
+    | Replication
+    | Resignation
+    | HandoverFailure
+)
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)
 BUNDLE_KINDS = frozenset(kind.__name__ for kind in get_args(AnyBundle))
 """The mailbox of an older run may hold other kinds, which their destination drops."""

@@ -18,6 +18,8 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 Segments = list[tuple[float, float]]
 """(start_s, end_s) of each uninterrupted part of a transmission."""
+KEEPER_COUNT = 3
+"""This many satellites at each end of a checkpoint's route keep it."""
 
 
 class Parcel(msgspec.Struct, frozen=True):
@@ -42,9 +44,11 @@ class Parcel(msgspec.Struct, frozen=True):
     pauses: tuple[tuple[float, float], ...] = ()
     """When urgent parcels have used its next contact since ready_s."""
     keepers: tuple[int, ...] = ()
-    """The relays that have kept a copy of this part of a checkpoint."""
+    """The satellites that have kept a copy of this part of a checkpoint."""
     former_leader: int | None = None
     """The origin of a handover of several parcels. It gets a HandoverFailure if one is dropped."""
+    depositary: int | None = None
+    """Before a checkpoint's first hop, the neighbor to which its origin then sends a copy."""
 
     @property
     def is_urgent(self) -> bool:
@@ -54,6 +58,12 @@ class Parcel(msgspec.Struct, frozen=True):
     @property
     def is_checkpoint(self) -> bool:
         return self.kind == "Report" and not self.is_urgent
+
+    @property
+    def is_kept(self) -> bool:
+        """Whether the satellite that sends it next keeps a copy."""
+        is_near_an_end = len(self.keepers) < KEEPER_COUNT or len(self.route) <= KEEPER_COUNT
+        return self.is_checkpoint and is_near_an_end
 
     @property
     def is_handover(self) -> bool:

@@ -17,10 +17,12 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
     Grant,
     HandoverFailure,
-    Heartbeat,
+    Notice,
     Replication,
+    Report,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
+    KEEPER_COUNT,
     Acknowledge,
     Arrival,
     AskService,
@@ -48,8 +50,6 @@ HANDOVER_DETOUR_RATIO = 4
 RETRY_DELAY_S = 1.0
 RECHARGE_DELAY_S = 30.0
 """A fragment that its sender cannot afford is tried again after this time."""
-KEEPER_COUNT = 3
-"""The last relays of a checkpoint keep it, so that a new lease need not uplink a model."""
 MAX_INBOX_BUNDLE_COUNT = 16
 """Incomplete bundles that a node keeps. Some of their fragments may never come."""
 
@@ -126,7 +126,9 @@ class Courier:
         routing: Routing = yield AskService(request)
         return routing.arrival_s
 
-    def post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> None:
+    def post_bundle(
+        self, destination: int, bundle: Bundle, routing: Routing, depositary: int | None = None
+    ) -> None:
         """Queue one parcel for each route of routing. Each has an equal part of the tensors."""
         mailbox, count = self.mailbox, len(routing.routes)
         if count == 0:
@@ -151,9 +153,49 @@ class Courier:
                 lease=bundle.lease,
                 confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
                 former_leader=self.node if is_handover and count > 1 else None,
+                depositary=depositary,
             )
             mailbox.outbox.append(parcel)
             self.data[parcel.key] = data
+
+    def build_parcels(
+        self, bundle: str, kind: str, count: int, fragments: dict[int, bytes], destination: int
+    ) -> list[Parcel]:
+        """Return unrouted headers for fragments, by index, of a bundle that was posted before."""
+        parcels = []
+        for index, data in fragments.items():
+            size = len(_FRAGMENT_DECODER.decode(data)[1])
+            bits = self.count_bits(len(data), size)
+            parcels.append(Parcel(bundle, kind, index, count, destination, bits, size, (), 0.0, 0))
+        return parcels
+
+    def route_parcels(self, parcels: list[Parcel], request: RouteRequest) -> Effects[Routing]:
+        """Route the results of build_parcels one after another. request has the other fields."""
+        total = Routing(arrival_s=0.0, free_s=self.mailbox.free_s)
+        for parcel in parcels:
+            routing = yield from self.route_request(
+                replace(request, bits=parcel.bits, free_s=total.free_s, is_divisible=False)
+            )
+            if not routing.routes:
+                return routing
+            total = Routing(
+                total.routes + routing.routes,
+                max(total.arrival_s, routing.arrival_s),
+                total.energies_wh + routing.energies_wh,
+                routing.free_s,
+            )
+        return total
+
+    def post_parcels(
+        self, parcels: list[Parcel], fragments: dict[int, bytes], routing: Routing, lease: int
+    ) -> None:
+        """Queue the results of build_parcels. routing is empty, or has a route for each."""
+        for parcel, route in zip(parcels, routing.routes, strict=False):
+            if parcel.key not in self.data:
+                bits = parcel.bits + 8 * ROUTE_BYTES_PER_HOP * len(route)
+                parcel = replace(parcel, bits=bits, route=route, ready_s=self.time_s, lease=lease)
+                self.mailbox.outbox.append(parcel)
+                self.data[parcel.key], self.mailbox.free_s = fragments[parcel.index], routing.free_s
 
     def find_parcel(self, key: str) -> Parcel | None:
         """Return None if a disk fault has removed the parcel from the outbox."""
@@ -194,8 +236,11 @@ class Courier:
                     *sizes,
                 )
             )
-            if parcel.is_checkpoint and len(parcel.route) <= KEEPER_COUNT:
-                parcel = replace(parcel, keepers=(self.node, *parcel.keepers)[:KEEPER_COUNT])
+            if parcel.is_kept:
+                copies = [node for node in (self.node, parcel.depositary) if node is not None]
+                keepers = list(dict.fromkeys((*copies, *parcel.keepers)))
+                del keepers[KEEPER_COUNT:-KEEPER_COUNT]
+                parcel = replace(parcel, keepers=tuple(keepers), depositary=None)
             if call.is_delivered:
                 yield SendArrival(
                     min(call.target, self._ground), Arrival(parcel, data, call.segments)
@@ -253,8 +298,7 @@ class Courier:
         may_open = parcel.confers_leadership and self.node != self._ground
         may_retry, max_hop_s = parcel.failure_count < MAX_FAILURE_COUNT, math.inf
         has_last_hop_failed = call.is_sent and len(parcel.route) == 1
-        is_on_detour = parcel.is_handover and bool(parcel.avoided_contacts)
-        if is_on_detour or ((may_open or parcel.is_handover) and has_last_hop_failed):
+        if parcel.is_handover or (may_open and has_last_hop_failed):
             # Nobody trains until it arrives, and the destination may be down.
             may_retry &= parcel.is_handover
             may_retry &= len(parcel.avoided_contacts) < MAX_HANDOVER_DETOUR_COUNT
@@ -320,7 +364,7 @@ class Courier:
         if not routing.routes and nodes != parcel.avoided_nodes and may_blame_link:
             nodes = parcel.avoided_nodes  # the station or the link may have failed, not the relay
             if parcel.is_handover:
-                contacts, max_hop_s = contacts + parcel.route[:1], _compute_max_detour_hop_s(call)
+                contacts += parcel.route[:1]
             request = replace(request, avoided_nodes=nodes, avoided_contacts=contacts)
             routing = yield AskService(request)
         if not routing.routes:
@@ -368,9 +412,7 @@ def _get_head_hash(bundle: AnyBundle) -> bytes:
         if bundle.replica is not None:
             return bundle.replica.head_hash
         return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
-    if isinstance(bundle, Heartbeat | HandoverFailure):
-        return b""
-    return bundle.head_hash
+    return bundle.head_hash if isinstance(bundle, Notice | Report) else b""
 
 
 def _encode_fields(bundle: Bundle) -> bytes:

@@ -1,7 +1,10 @@
-"""The ground's side of a lease: it grants, commits what arrives, answers and revokes."""
+"""The ground's side of a lease: it grants, commits what arrives, answers and sends rescuers.
+
+Silence alone revokes nothing. The ground lets a rescuer lead under the same lease, from the
+committed head, and commits whichever fork extends that head first.
+"""
 
 import math
-import zlib
 from typing import cast
 
 import msgspec
@@ -14,9 +17,9 @@ from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
-    Grant,
+    CheckpointOrder,
     Heartbeat,
-    Notice,
+    ModelRequest,
     Report,
     compute_expiry_s,
     compute_heartbeat_interval_s,
@@ -30,60 +33,20 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Transmit,
     Wake,
 )
-from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.courier import Courier, join_fragments
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
+from orbital_rebalancer.protocol.orbit.grants import GrantSender, GroundOutbox
+from orbital_rebalancer.protocol.orbit.lease_state import LeaseState
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
-from orbital_rebalancer.records.routes import RouteRequest, Routing
 
 HEARTBEAT_SLACK_S = 2.0
-PROBE_LATENCY_FACTOR = 1.5
+PROBATION_TIMEOUT_COUNT = 2
 MAX_WAITING_COUNT = 16
 SILENCE_REASON = "no heartbeat arrived, and a probe was not answered"
 RETURN_REASON = "the leader gave it back"
-GRANT_NEED_PREFIX = "carrying the lease and its model to"
-KEEPER_ATTEMPT_COUNT = 2
-
-
-class LeaseState(msgspec.Struct):
-    """The part "lease". The others are the parcels and the waiting reports."""
-
-    mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
-    number: int = 0
-    """Of the last lease whose Grant was sent."""
-    leader: int = 0
-    due_s: float = math.inf
-    """When the next heartbeat, or the answer to a probe, is overdue."""
-    probes: dict[str, float] = {}
-    """By parcel, how long the answer to each unanswered probe may take once it has left."""
-    is_probed: bool = False
-    is_stopping: bool = False
-    is_returned: bool = False
-    stop: Stop | None = None
-    unanswered: list[int] = []
-    waiting: list[tuple[str, tuple[int, ...]]] = []
-    """(bundle, keepers) of each uncommitted report. It may have overtaken another."""
-    withdrawn: list[bytes] = []
-    """See Heartbeat."""
-    keepers: list[tuple[str, int, int]] = []
-    """(bundle, satellite, version) for the next leases: relays that have the newest checkpoint."""
-    doubtful_relays: tuple[int, ...] = ()
-    """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
-    uplink_wh: float = 0.0
-    answer_wh: float = 0.0
-    """See Notice."""
-    probe_deadline_s: float = math.inf
-    """Until then, a probe that would exceed the budget waits for a cheaper route."""
-    evaluations: list[tuple[float, str, tuple[int, ...]]] = []
-    """In arrival order, (arrival, bundle, keepers) of the reports that the ground has not handled.
-
-    A checkpoint takes ground.round_overhead_s, and no other report overtakes it.
-    """
-    report_files: dict[str, str] = {}
-    """By bundle, the tensor file of each checkpoint in evaluations. No part holds those."""
-
 
 _STATE_DECODER = build_decoder(LeaseState)
 _REPORT_DECODER = build_decoder(Report)
@@ -94,23 +57,24 @@ class LeaseManager:
 
     def __init__(self, config: LeaderConfig, log: GroundLog) -> None:
         self._config, self._log, self._training = config, log, config.scenario.training
-        self._budget_wh = self._training.energy_budget_wh or math.inf
         self._overhead_s = config.scenario.ground.round_overhead_s
         self.min_end_s = 0.0
         """Set by the time service. Only the horizon or a table's end closes the lease earlier."""
         self._ground, parts = len(log.committed.silent), log.journal.ground_parts
-        self._state: LeaseState = (
-            _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
-        )
-        self._courier = Courier(config, self._ground, self._state.mailbox, parts)
+        state = _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
+        self._courier = Courier(config, self._ground, state.mailbox, parts)
+        self._outbox = GroundOutbox(config, log, self._courier, state)
+        self._grants = GrantSender(config, log, self._courier, self._outbox, parts)
         self._reports: dict[str, Report] = {
             name: _REPORT_DECODER.decode(parts[name])
             for name in self._list_report_names()
             if name in parts
         }
         self._retain_report_files()
-        self._unlogged_wh = 0.0
-        """For Delivery.energy_wh."""
+
+    @property
+    def _state(self) -> LeaseState:
+        return self._outbox.state
 
     @property
     def is_leased(self) -> bool:
@@ -201,29 +165,7 @@ class LeaseManager:
         return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
 
     def grant_lease(self, holder: int) -> Effects[None]:
-        """The lease goes to a relay that has the model, if one is connected to holder."""
-        keepers = (satellite for _, satellite, _ in self._list_keepers())
-        holder = next((keeper for keeper in keepers if self._is_connected(keeper, holder)), holder)
-        yield from self._append_lease(holder, self._log.committed.time_s, "granted")
-
-    def _list_keepers(self) -> list[tuple[str, int, int]]:
-        committed = self._log.committed
-        return [
-            (bundle, satellite, version)
-            for bundle, satellite, version in self._state.keepers
-            if version == committed.model_version and not committed.suspects[satellite]
-        ]
-
-    def _is_connected(self, keeper: int, holder: int) -> bool:
-        """Whether the routes ground-keeper and keeper-holder are about as fast as ground-holder."""
-        if keeper == holder:
-            return True
-        time_s, bits = self._log.committed.time_s, self._courier.count_bits(0)
-        grant_s, keeper_s, ground_s = (
-            self._config.route_bundle(RouteRequest(source, target, time_s, bits)).arrival_s
-            for source, target in [(self._ground, keeper), (keeper, holder), (self._ground, holder)]
-        )
-        return max(grant_s, keeper_s) <= ground_s + compute_heartbeat_interval_s(time_s)
+        return self._append_lease(holder, self._log.committed.time_s, "granted")
 
     def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
         courier, state = self._courier, self._state
@@ -254,7 +196,13 @@ class LeaseManager:
         is_open = self.is_leased and not (state.is_stopping or state.is_returned)
         is_open &= bundle.lease == self._log.committed.lease
         needs_evaluation = bool(bundle.tensors and self._overhead_s)
-        if not (isinstance(bundle, Report) and is_open and (needs_evaluation or state.evaluations)):
+        if isinstance(bundle, ModelRequest) and is_open and state.number == bundle.lease:
+            self._note_obstacle((yield from self._grants.answer_request(bundle)))
+        elif isinstance(bundle, CheckpointOrder) and is_open:
+            self._note_obstacle((yield from self._grants.accept_returned_order(bundle)))
+        elif not (
+            isinstance(bundle, Report) and is_open and (needs_evaluation or state.evaluations)
+        ):
             self._handle_bundle(name, bundle, keepers)
         elif all(name != other for _, other, _ in state.evaluations):  # a retry may repeat it
             if needs_evaluation:
@@ -267,11 +215,6 @@ class LeaseManager:
         if not isinstance(bundle, Heartbeat | Report):
             return
         is_current = self.is_leased and bundle.lease == self._log.committed.lease
-        if isinstance(bundle, Heartbeat):
-            state.withdrawn += bundle.withdrawn
-        elif bundle.head_hash in state.withdrawn:
-            state.withdrawn.remove(bundle.head_hash)
-            return
         if bundle.leader is None:
             if is_current and state.is_stopping and isinstance(bundle, Heartbeat):
                 free_s = bundle.busy_until_s if self._log.stopping.awaits_satellites else 0.0
@@ -281,18 +224,42 @@ class LeaseManager:
         if is_current and not (state.is_stopping or state.is_returned):
             state.doubtful_relays = ()
             if isinstance(bundle, Heartbeat):
-                due_s = bundle.next_arrival_s + HEARTBEAT_SLACK_S
-                state.leader = (
-                    bundle.leader if due_s >= state.due_s or state.probes else state.leader
-                )
-                state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
-                state.probe_deadline_s = math.inf
+                self._note_heartbeat(bundle, bundle.leader)
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = bundle
                 state.waiting = [*state.waiting, (name, keepers)][-MAX_WAITING_COUNT:]
         if needs_notice and bundle.leader not in state.unanswered:
             state.unanswered.append(bundle.leader)
+
+    def _note_heartbeat(self, heartbeat: Heartbeat, leader: int) -> None:
+        """That of a fork which can no longer be committed says nothing about the lease."""
+        log, (base_hash, digest) = self._log, heartbeat.branch or (b"", b"")
+        if base_hash == log.head_hash or base_hash not in log.digests or digest in log.digests:
+            self._note_leader(leader, heartbeat.next_arrival_s + HEARTBEAT_SLACK_S)
+
+    def _note_leader(self, leader: int, due_s: float) -> None:
+        """leader is alive. The ground watches the one that has promised the latest heartbeat."""
+        state = self._state
+        is_overdue = bool(state.probes or state.is_probed or state.rescuer is not None)
+        if state.supply is not None and state.supply.is_needed:
+            state.supply.is_needed, state.due_s = False, due_s
+        if due_s >= state.due_s or is_overdue:
+            state.leader = state.last_leader = leader
+        state.suspects = [node for node in state.suspects if node != leader]
+        state.expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
+        state.expect_heartbeat(max(state.due_s, due_s))
+
+    def _note_delivery(self, report: Report) -> None:
+        """A committed report counts as a heartbeat, and ends every rescue from the former head."""
+        state, time_s = self._state, self._courier.time_s
+        if state.probation_end_s and state.supply and state.supply.holder != report.leader:
+            state.unanswered = sorted({*state.unanswered, state.supply.holder})
+        if state.probes or state.is_probed or state.suspects or state.rescuer is not None:
+            state.due_s = time_s
+            self._note_leader(report.leader, time_s + compute_heartbeat_interval_s(time_s))
+        state.suspects, state.probation_end_s = [], 0.0
+        self._grants.cancel_supply()
 
     def _must_stop(self) -> bool:
         return self._log.stopping.has_result and not self._state.is_stopping
@@ -313,16 +280,14 @@ class LeaseManager:
             return False
         horizon_s, budget_wh = report.stop_limits
         if report.stop[1].startswith(EPOCH_NEED_PREFIX):
-            return self._budget_wh > budget_wh
+            return self._outbox.budget_wh > budget_wh
         return report.stop[0] == "horizon" and self._training.horizon_s > horizon_s
 
     def _accept_return(self, report: Report) -> None:
         state = self._state
         state.is_returned, state.due_s = True, self._courier.time_s
         state.stop = None if self._has_outdated_stop(report) else report.stop
-        self._unlogged_wh += report.energy_wh
-        # After report.stop, `resume` may raise a limit and grant a new lease.
-        state.keepers = state.keepers if report.is_expired or report.stop else []
+        self._outbox.unlogged_wh += report.energy_wh
 
     def _save_state(self) -> Effects[None]:
         """Append a Delivery, which also commits a report if one extends the head."""
@@ -347,9 +312,8 @@ class LeaseManager:
                         model=model, round_count=round_count, bundle=name, data_hash=data_hash
                     )
                 )
-                state.keepers = [
-                    (name, keeper, model.version) for keeper in keepers * KEEPER_ATTEMPT_COUNT
-                ]
+                state.keepers = [(name, keeper, model.version) for keeper in keepers]
+            self._note_delivery(report)
             if report.is_final:
                 self._accept_return(report)
                 state.doubtful_relays = (report.leader,) if suspects.any() else ()
@@ -367,7 +331,7 @@ class LeaseManager:
             for name in [waiting for waiting, _ in state.waiting]
             + [name for _, name, _ in state.evaluations if name not in state.report_files]
         }
-        parts |= self._courier.data | {"lease": encode(state)}
+        parts |= self._grants.fragments | self._courier.data | {"lease": encode(state)}
         changes = {
             name: parts.get(name)
             for name in sorted(saved.keys() | parts.keys())
@@ -375,7 +339,7 @@ class LeaseManager:
         }
         if not changes and extension is None:  # a new coordinator has repeated the call
             return
-        energy_wh, self._unlogged_wh = self._unlogged_wh, 0.0
+        energy_wh, self._outbox.unlogged_wh = self._outbox.unlogged_wh, 0.0
         yield from log.append_record(
             Delivery(
                 previous_hash=head_hash,
@@ -394,9 +358,9 @@ class LeaseManager:
         if self.is_leased and time_s >= self._get_reports_end_s() and not is_ending:
             return (yield from self._append_lease(None, time_s, "no report can arrive any more"))
         if self.is_leased and state.number != self._log.committed.lease:
-            yield from self._send_grant()
+            yield from self._begin_lease()
         elif self.is_leased and self._must_stop():
-            state.is_stopping, state.probes = True, {}
+            state.is_stopping, state.probes, state.rescuer = True, {}, None
             if not state.is_returned:
                 state.unanswered = sorted({*state.unanswered, state.leader})
                 state.due_s = time_s + self._training.contact_wait_s
@@ -406,13 +370,80 @@ class LeaseManager:
                 state.report_files.pop(name, None)
                 self._handle_bundle(name, self._reports[name], keepers)
                 return (yield from self._save_state())
-            if state.is_stopping or state.is_returned or state.is_probed:
+            if state.is_stopping or state.is_returned or not (yield from self._handle_silence()):
                 return (yield from self._end_lease())
-            yield from self._send_probe()
         for leader in state.unanswered:
             yield from self._answer_leader(leader)
         state.unanswered = []
         return (yield from self._save_state())
+
+    def _begin_lease(self) -> Effects[None]:
+        committed, previous = self._log.committed, self._state
+        assert committed.lease_holder is not None
+        self._grants.cancel_supply()
+        self._outbox.state = LeaseState(
+            previous.mailbox,
+            committed.lease,
+            last_leader=committed.lease_holder,
+            keepers=previous.keepers,
+            doubtful_relays=previous.doubtful_relays,
+            expiry_s=compute_expiry_s(self._config.energy, self._courier.time_s),
+        )
+        self._note_obstacle((yield from self._grants.send_grant(committed.lease_holder)))
+
+    def _note_obstacle(self, reason: str) -> None:
+        """Unless reason is empty, the holder gets no model. A silent leader may yet be alive."""
+        state, time_s = self._state, self._courier.time_s
+        if reason and not state.rescue_count:
+            state.stop, state.is_returned, state.due_s = ("infeasible", reason), True, time_s
+        elif reason:
+            self._grants.cancel_supply()
+            state.leader = state.leader if state.last_leader is None else state.last_leader
+            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+
+    def _handle_silence(self) -> Effects[bool]:
+        """Take the next step: a probe, the search for a rescuer, or its Grant.
+
+        Return False if the lease is to end, because no satellite can or should lead.
+        """
+        state, time_s = self._state, self._courier.time_s
+        has_answered = state.supply is not None and state.supply.has_answered
+        if state.rescuer is not None:
+            state.rescue_count += 1
+            self._note_obstacle((yield from self._grants.send_grant(state.rescuer)))
+        elif not state.is_probed:
+            yield from self._send_probe()
+        elif time_s < state.mailbox.reassembly_deadline_s or (
+            has_answered and self._grants.is_uplinking
+        ):
+            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+        else:
+            return (yield from self._choose_rescuer())
+        return True
+
+    def _choose_rescuer(self) -> Effects[bool]:
+        """The probation gives the silent leader further chances to be heard.
+
+        It is no longer than that leader may have led beyond the head.
+        """
+        state, time_s = self._state, self._courier.time_s
+        if time_s >= state.expiry_s:
+            return False
+        state.suspects = list(dict.fromkeys([*state.suspects, state.leader]))
+        schedule = (yield from self._grants.plan_rescue()).schedule
+        if schedule is None:
+            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+            return True
+        if schedule.successor is None:
+            return False
+        if not state.probation_end_s:
+            probation_s = PROBATION_TIMEOUT_COUNT * (
+                yield from self._outbox.compute_reply_timeout_s(time_s)
+            )
+            state.probation_end_s = time_s + min(probation_s, time_s - self._log.committed.time_s)
+        state.expect_heartbeat(schedule.deadline_s)
+        state.rescuer = schedule.successor
+        return True
 
     def _end_lease(self) -> Effects[None]:
         state, reason = self._state, SILENCE_REASON
@@ -423,7 +454,8 @@ class LeaseManager:
         yield from self._append_lease(None, self._courier.time_s, reason)
 
     def _append_lease(self, holder: int | None, time_s: float, reason: str) -> Effects[None]:
-        committed = self._log.committed
+        committed, state = self._log.committed, self._state
+        suspect = state.leader if state.last_leader is None else state.last_leader
         lease = Lease(
             previous_hash=self._log.head_hash,
             number=committed.lease + 1,
@@ -432,129 +464,32 @@ class LeaseManager:
             expiry_s=time_s if holder is None else compute_expiry_s(self._config.energy, time_s),
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
             reason=reason,
-            suspect=self._state.leader if reason == SILENCE_REASON else msgspec.UNSET,
+            suspect=suspect if reason == SILENCE_REASON else msgspec.UNSET,
         )
         yield from self._log.append_record(lease)
 
-    def _build_notice(self) -> Notice:
-        committed, time_s = self._log.committed, self._courier.time_s
-        return Notice(
-            lease=committed.lease,
-            time_s=time_s,
-            head_hash=self._log.head_hash,
-            epoch=committed.epoch,
-            expiry_s=time_s
-            if self._state.is_stopping
-            else compute_expiry_s(self._config.energy, time_s),
-            accuracies=committed.accuracies,
-            version_rounds=committed.version_rounds,
-            reassembly_deadline_s=self._state.mailbox.reassembly_deadline_s,
-        )
-
-    def _add_uplink(self, notice: Notice, routing: Routing) -> Notice:
-        """Count the energy of routing as spent, and return notice with the lease's new total."""
-        self._unlogged_wh += routing.energy_wh
-        self._state.uplink_wh += routing.energy_wh
-        return replace(notice, uplink_wh=self._state.uplink_wh, answer_wh=self._state.answer_wh)
-
-    def _can_afford(self, routing: Routing) -> bool:
-        """Whether the budget covers routing, as far as the ground knows the spending."""
-        return self._log.committed.spent_wh + routing.energy_wh <= self._budget_wh
-
     def _answer_leader(self, leader: int) -> Effects[None]:
         """A routine answer only informs the leader, so those get MESSAGE_BUDGET_SHARE at most."""
-        state, notice = self._state, self._build_notice()
+        state, notice = self._state, self._outbox.build_notice()
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
         if self.is_leased and leader == state.leader and not (state.is_stopping or state.waiting):
-            if state.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self._budget_wh:
+            if state.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self._outbox.budget_wh:
                 return
             state.answer_wh += routing.energy_wh
-        self._courier.post_bundle(leader, self._add_uplink(notice, routing), routing)
-
-    def _compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
-        """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
-        time_s, leader = self._courier.time_s, self._state.leader
-        if arrival_s < math.inf:
-            arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, arrival_s)
-        return PROBE_LATENCY_FACTOR * (arrival_s - time_s) + compute_heartbeat_interval_s(time_s)
+        self._courier.post_bundle(leader, self._outbox.add_uplink(notice, routing), routing)
 
     def _send_probe(self) -> Effects[None]:
         """A probe counts once it has left. Without a station, the lease stays."""
         state, time_s = self._state, self._courier.time_s
-        notice = replace(self._build_notice(), needs_reply=True)
+        notice = replace(self._outbox.build_notice(), needs_reply=True)
         routing = yield from self._courier.route_bundle(state.leader, notice, self._log.committed)
         state.probe_deadline_s = min(state.probe_deadline_s, time_s + self._training.contact_wait_s)
-        if time_s < state.probe_deadline_s and not self._can_afford(routing):
+        if time_s < state.probe_deadline_s and not self._outbox.can_afford(routing.energy_wh):
             state.due_s = time_s + compute_heartbeat_interval_s(time_s)
             return
-        self._courier.post_bundle(state.leader, self._add_uplink(notice, routing), routing)
-        timeout_s = yield from self._compute_reply_timeout_s(routing.arrival_s)
+        self._courier.post_bundle(state.leader, self._outbox.add_uplink(notice, routing), routing)
+        timeout_s = yield from self._outbox.compute_reply_timeout_s(routing.arrival_s)
         if timeout_s == math.inf:
             state.is_probed = True
             return
         state.probes[state.mailbox.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s
-
-    def _route_grant(self, grant: Grant, avoided: set[int]) -> Effects[Routing]:
-        """Avoid the relays in avoided, unless that is slower than one parcel after another.
-
-        A relay whose crosslinks have failed accepts a parcel from a station, and then drops it.
-        """
-        courier, state = self._courier, self._state
-        request = courier.build_request(state.leader, grant, self._log.committed)
-        routing = yield from courier.route_request(request)
-        latest_s = courier.time_s + compute_heartbeat_interval_s(courier.time_s)
-        latest_s += len(routing.routes) * (routing.arrival_s - courier.time_s)
-        # The crosslinks of a doubtful holder may have failed, so it is first tried without relays.
-        options = [set(range(self._ground)), avoided] if state.leader in avoided else [avoided]
-        for nodes in options if routing.routes and avoided else ():
-            avoided_nodes = tuple(sorted(nodes - {state.leader}))
-            detour = yield from courier.route_request(replace(request, avoided_nodes=avoided_nodes))
-            if detour.arrival_s <= latest_s:
-                routing = detour
-                break
-        else:
-            avoided = set()
-        contacts = {contact for route in routing.routes for contact in route[:-1]}
-        relays = {int(self._config.read_contact(contact)["target"].item()) for contact in contacts}
-        state.doubtful_relays = tuple(sorted(avoided | relays))
-        return routing
-
-    def _send_grant(self) -> Effects[None]:
-        committed, courier, previous = self._log.committed, self._courier, self._state
-        assert committed.lease_holder is not None
-        keepers = self._list_keepers()
-        keeper = next((item for item in keepers if item[1] == committed.lease_holder), None)
-        weights = (
-            b"" if keeper else (yield from self._log.server.publish_weights(committed.round_count))
-        )
-        grant = Grant(
-            lease=committed.lease,
-            tensors=weights,
-            checkpoint=keeper[0] if keeper else "",
-            state=zlib.compress(encode(committed)),
-            notice=replace(
-                self._build_notice(), expiry_s=compute_expiry_s(self._config.energy, courier.time_s)
-            ),
-        )
-        self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
-        state.keepers = list(previous.keepers)
-        if keeper:
-            state.keepers.remove(keeper)
-        routing = yield from self._route_grant(grant, set(previous.doubtful_relays))
-        if reason := self._find_grant_obstacle(routing):
-            state.stop = "infeasible", reason
-            state.is_returned, state.due_s = True, courier.time_s
-            return
-        expiry_s = compute_expiry_s(self._config.energy, routing.arrival_s)
-        notice = replace(self._add_uplink(grant.notice, routing), expiry_s=expiry_s)
-        courier.post_bundle(state.leader, replace(grant, notice=notice), routing)
-        state.due_s = courier.time_s + (yield from self._compute_reply_timeout_s(routing.arrival_s))
-
-    def _find_grant_obstacle(self, routing: Routing) -> str | None:
-        """Return why the ground does not send a Grant on routing."""
-        holder = self._config.genesis.node_names[self._state.leader]
-        if not routing.routes:
-            return f"the contacts cannot carry the lease and its model to {holder}"
-        if not self._can_afford(routing):
-            return f"{GRANT_NEED_PREFIX} {holder} needs {routing.energy_wh:.4g} Wh"
-        return None

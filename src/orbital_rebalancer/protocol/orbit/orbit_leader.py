@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX
+from orbital_rebalancer.protocol.admission import RIVAL_TIMEOUT_S
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     build_header,
@@ -36,12 +37,15 @@ from orbital_rebalancer.protocol.orbit.replica import (
     append_entry,
     apply_notice,
     get_open_plan,
+    has_epoch,
 )
 from orbital_rebalancer.protocol.orbit.tenure import (
     MIN_TAKEOVER_DELAY_S,
     LeaderOutbox,
     LeaseReturn,
     Tenure,
+    Verdict,
+    map_neighbors,
 )
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
@@ -52,10 +56,13 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.store import Account
 from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, encode_tensors
 
-CONCESSION_DELAY_S = 15.0
-"""An outranked leader gives the ground this long to commit its fork, and then steps down."""
+MAX_CONCESSION_FACTOR = 16
+"""Each time that a leader is outranked doubles its timeout, up to this multiple."""
+MAX_INTERRUPTION_COUNT = 3
+"""A leader that has failed during this many epochs in a row hands over to a neighbor."""
 
 
 class OrbitLeader:
@@ -82,13 +89,13 @@ class OrbitLeader:
         """The sum of the round that the standbys lack. They get it with the next plan."""
         self.handover: tuple[int, int] | None = None
         """(epoch, successor) once the state is on its way."""
-        self._follows_outage = False
 
     def handle_notice(self, notice: Notice) -> Effects[bool]:
         replica, tenure, outbox = self._replica, self._tenure, self._outbox
         is_live = apply_notice(replica, notice)
         outbox.spending.note_answer()
         if is_live and replica.notice.expiry_s > replica.notice.time_s:
+            tenure.roles.release_roles(replica.notice.epoch)
             if notice.needs_reply and tenure.lease_return:
                 yield from outbox.answer_final_probe(tenure.lease_return)
             elif notice.needs_reply:
@@ -109,14 +116,22 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+        if account.lease > replica.notice.lease:
             return False
-        epoch, first_s, last_s = tenure.outranked or (0, 0.0, 0.0)
-        if epoch == replica.notice.epoch and last_s >= first_s + CONCESSION_DELAY_S:
+        if tenure.verdict == "abandoned":
             yield from self._outbox.dismiss_standbys(replica.state.epoch)
-            yield from self._outbox.withdraw_reports()
             return False
-        if plan is not None and not is_rewound and plan.previous_hash == replica.head_hash:
+        has_heard_rival = tenure.conceded_epoch not in (None, account.epoch)
+        if tenure.verdict or has_heard_rival or time_s > tenure.takeover_s:
+            yield from self._concede_leadership(account)
+            return True
+        if tenure.conceded_epoch is not None:
+            tenure.conceded_epoch = None
+            return True  # saved first, since its own plan changes account.epoch
+        is_own = (
+            plan is not None and tenure.cause is None and plan.previous_hash == replica.head_hash
+        )
+        if is_own and not is_rewound:
             append_entry(replica, call.entries[0])
             return True  # saved first, since the next plan replaces it in Wake.entries
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
@@ -125,16 +140,17 @@ class OrbitLeader:
         if time_s < free_s:
             tenure.due_s = free_s
             return True
-        yield from self._begin_tenure(plan)
+        interrupted = get_open_plan(replica) if replica.has_open_plan else None
+        yield from self._begin_tenure(plan, call.epoch)
+        if interrupted is not None and interrupted.schedule.leader == self._satellite:
+            return (yield from self._count_interruption(interrupted))
         yield from self._outbox.measure_checkpoint()
         is_rewound &= plan is not None and plan.previous_hash == replica.head_hash
         if tenure.stop is not None:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
             is_satellite = successor < len(replica.state.silent)
-            if is_satellite and (yield from self._outbox.hand_over(successor)):
-                self.handover = replica.state.epoch, successor
-                yield from self._outbox.dismiss_standbys(replica.state.epoch)
+            if is_satellite and (yield from self._hand_over(successor)):
                 return False
         if successor is not None or time_s >= replica.notice.expiry_s:
             return (yield from self._return_lease(None))
@@ -150,6 +166,38 @@ class OrbitLeader:
         except DivergenceError as error:
             tenure.stop = "diverged", str(error)
         return True
+
+    def _hand_over(self, successor: int) -> Effects[bool]:
+        """Return whether the state is on its way."""
+        if is_sent := (yield from self._outbox.hand_over(successor)):
+            self.handover = self._replica.state.epoch, successor
+        return is_sent
+
+    def _concede_leadership(self, account: Account) -> Effects[None]:
+        """Plan nothing while the plans of another fork arrive.
+
+        The state stays, since that leader may fail, or the ground may commit this fork first.
+        """
+        tenure = self._tenure
+        if tenure.conceded_epoch is None:
+            tenure.concession_count += tenure.verdict is not None
+            tenure.downlink.next_heartbeat = None  # the ground's answer may decide
+        factor = min(2**tenure.concession_count, MAX_CONCESSION_FACTOR)
+        timeout_s = factor * (RIVAL_TIMEOUT_S + tenure.epoch_s)
+        tenure.due_s = max(self._time_s, account.time_s) + timeout_s
+        tenure.verdict, tenure.conceded_epoch, tenure.takeover_s = None, account.epoch, math.inf
+        yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
+        yield from self._outbox.renew_heartbeat(tenure.due_s)
+
+    def _count_interruption(self, plan: Plan) -> Effects[bool]:
+        """End the call, so that the count is saved even if the next epoch is interrupted too."""
+        tenure, silent = self._tenure, self._replica.state.silent
+        tenure.due_s, tenure.interruption_count = self._time_s, tenure.interruption_count + 1
+        neighbors = list(map_neighbors(plan.schedule, silent).values())
+        if tenure.interruption_count < MAX_INTERRUPTION_COUNT or not neighbors:
+            yield from self._outbox.renew_heartbeat(self._time_s)
+            return True
+        return not (yield from self._hand_over(neighbors[0]))
 
     def _return_lease(self, stop: Stop | None) -> Effects[bool]:
         tenure, notice = self._tenure, self._replica.notice
@@ -171,11 +219,13 @@ class OrbitLeader:
         yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
         self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
 
-    def _begin_tenure(self, plan: Plan | None) -> Effects[None]:
+    def _begin_tenure(self, plan: Plan | None, epoch: int) -> Effects[None]:
         """Bring the chain to the present, if another satellite led or this one was down.
 
         plan is the journaled one. If an earlier release wrote it, its Succession keeps its hash.
+        epoch is that of the next plan.
         """
+        base_hash, entry_count = self._replica.head_hash, len(self._replica.tail)
         if was_interrupted := self._replica.has_open_plan:
             yield from self._close_open_plan()
         state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
@@ -193,7 +243,9 @@ class OrbitLeader:
                     succession = original
             yield from self._append_record(succession)
             intended = {"lease": state.lease_holder, "handover": state.successor}
-            self._follows_outage = intended.get(succession.cause) != self._satellite
+            if intended.get(succession.cause) != self._satellite:
+                self._tenure.follows_outage, self._tenure.roles.succession_epoch = True, epoch
+                self._tenure.downlink.branch = base_hash, self._replica.tail[entry_count][0]
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
         return replace(
@@ -207,7 +259,7 @@ class OrbitLeader:
     def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
         replica, scenario, spending = self._replica, self._config.scenario, self._outbox.spending
         state = replace_fields(replica.state, epoch=epoch - 1)
-        snapshot = replace(self._build_snapshot(state), follows_outage=self._follows_outage)
+        snapshot = replace(self._build_snapshot(state), follows_outage=self._tenure.follows_outage)
         if spending.has_budget:
             snapshot = replace(
                 snapshot, spent_wh=spending.spent_wh + spending.estimate_reserve_wh()
@@ -221,6 +273,7 @@ class OrbitLeader:
             return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
+        schedule = replace(schedule, standbys=self._tenure.roles.select_standbys(schedule.standbys))
         return replace(
             build_plan(state, schedule, result.wall_s),
             previous_hash=replica.head_hash,
@@ -254,10 +307,11 @@ class OrbitLeader:
         )
         corrected = self._correct_levels()
         predicted = predict_commit(config.energy, corrected, plan)
-        yield from self._outbox.report_progress(schedule.deadline_s, predicted.energy_wh)
+        yield from self._outbox.report_progress(schedule, predicted.energy_wh)
         append_entry(replica, payload)
         takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
         tenure.due_s, self.last_sum = schedule.deadline_s, b""
+        tenure.epoch_s, tenure.follows_outage = schedule.deadline_s - schedule.start_s, False
         next_state = replace_fields(
             state.apply_commit(plan, self._complete_commit(predicted)),
             round_count=state.round_count + bool(len(schedule.training)),
@@ -311,25 +365,37 @@ class OrbitLeader:
             wall_s = journaled[-1].wall_s  # so that an equal commit is not journaled twice
         yield from self._append_record(replace(commit, wall_s=wall_s))
         self._note_reports(outcome, shortfalls_wh)
-        self._note_rivals(outcome, state.round_count)
+        tenure.verdict = self._judge_rivals(outcome, state.sample_count)
         return ("diverged", DIVERGENCE_REASON.format(diverged_count)) if diverged_count else None
 
-    def _note_rivals(self, outcome: EpochOutcome, round_count: int) -> None:
-        """Forks that meet starve each other. A leader's rank never falls, so one of them stays."""
-        tenure, notice = self._tenure, self._replica.notice
-        rank = notice.lease, notice.epoch, round_count, self._satellite
+    def _judge_rivals(self, outcome: EpochOutcome, sample_count: int) -> Verdict | None:
+        """Forks that meet starve each other. sample_count never falls, so one of them stays."""
+        replica, tenure, notice = self._replica, self._tenure, self._replica.notice
         rivals = {report.rival for report in outcome.total.reports.values() if report.rival}
-        plan_ids = {rival.plan_id for rival in rivals if rival.rank > rank}
-        if not plan_ids - {digest[:HASH_PREFIX_BYTES] for digest, _ in self._replica.tail}:
-            return
-        if tenure.outranked is None or tenure.outranked[0] != notice.epoch:
-            tenure.outranked = notice.epoch, self._time_s, self._time_s
-            tenure.downlink.next_heartbeat = None  # the next epoch asks for a notice
-        tenure.outranked = *tenure.outranked[:2], self._time_s
+        own_ids = {digest[:HASH_PREFIX_BYTES] for digest, _ in replica.tail} if rivals else set()
+        rivals = {rival for rival in rivals if rival.plan_id not in own_ids}
+        for lease, delivered_epoch in {rival.rank[:2] for rival in rivals}:
+            is_newer = (lease, delivered_epoch) > (notice.lease, notice.epoch)
+            if is_newer and (lease > notice.lease or not has_epoch(replica, delivered_epoch)):
+                return "abandoned"
+        own_rank = sample_count, self._satellite
+        greater = [
+            item for item in rivals if item.rank[0] == notice.lease and item.rank[2:] > own_rank
+        ]
+        if not greater:
+            return None
+        if tenure.first_rival[0] != notice.epoch:
+            tenure.first_rival = notice.epoch, tenure.due_s
+        # A rival with an older notice may be abandoned, which this fork's plans will tell it.
+        min_deadline_s = tenure.first_rival[1] + tenure.epoch_s + RIVAL_TIMEOUT_S
+        is_outranked = tenure.roles.succession_epoch or any(
+            item.rank[1] >= notice.epoch or item.deadline_s > min_deadline_s for item in greater
+        )
+        return "outranked" if is_outranked else None
 
     def _note_reports(self, outcome: EpochOutcome, shortfalls_wh: dict[int, float]) -> None:
         tenure = self._tenure
-        tenure.bundle_energy_wh = 0.0
+        tenure.bundle_energy_wh, tenure.interruption_count = 0.0, 0
         tenure.shortfalls_wh = {
             satellite: new_wh
             for satellite, shortfall_wh in sorted(shortfalls_wh.items())

@@ -12,6 +12,12 @@ def get_open_plan(replica: Replica) -> Plan:
     return plan
 
 
+def has_epoch(replica: Replica, epoch: int) -> bool:
+    """Whether epoch is among the entries of replica that are not known to be committed."""
+    records = (decode_log_record(decompress_entry(entry)) for _, entry in replica.tail)
+    return any(isinstance(record, Commit) and record.epoch == epoch for record in records)
+
+
 def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     """Extend replica by the entry in payload, and return it."""
     record, digest = decode_entry(payload)

@@ -12,12 +12,14 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
+    CheckpointOrder,
     Grant,
     HandoverFailure,
+    ModelRequest,
     Notice,
     Replica,
     Replication,
-    Report,
+    Resignation,
     compute_expiry_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
@@ -34,8 +36,14 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Transmit,
     Wake,
 )
-from orbital_rebalancer.protocol.orbit.courier import KEEPER_COUNT, Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.courier import (
+    MAX_FAILURE_COUNT,
+    Courier,
+    Mailbox,
+    join_fragments,
+)
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
+from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
 from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
 from orbital_rebalancer.protocol.orbit.tenure import Tenure
@@ -43,6 +51,7 @@ from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import StepRepeated
 from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.store import Account
 from orbital_rebalancer.records.tensor_files import (
     convert_tensors_to_update,
@@ -52,7 +61,6 @@ from orbital_rebalancer.records.tensor_files import (
 
 MAX_WAITING_COUNT = 8
 """Replications that a standby keeps while an earlier one is still on its way."""
-KEPT_CHECKPOINT_COUNT = 4
 
 
 class RoleState(msgspec.Struct):
@@ -68,11 +76,17 @@ class RoleState(msgspec.Struct):
     handover_bundle: str = ""
     """If that had several parcels, the part that holds their data until another epoch begins."""
     checkpoints: list[str] = []
-    """The last reports that it relayed. A new lease can start from one of them."""
+    """The last reports that it has kept. A later leader can start from one of them."""
     committed_checkpoint: str = ""
     """The one of them that the ground has last named. It is kept besides the newest."""
     fragment_counts: dict[str, int] = {}
     """The Parcel.count of those checkpoints that have several parcels. Some may be absent."""
+    grant: Grant | None = None
+    """It waits for its model."""
+    used_grant: tuple[int, int] = (0, 0)
+    """(lease, rescue_count) of the last Grant with which it has led."""
+    takeover_epoch: int = -1
+    """The value of epoch at its last takeover. That has used up every earlier appointment."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -101,6 +115,10 @@ class OrbitRole:
             self._server.state = decode_tensors(parts["server"])
         self._saved_server_state = self._server.state
         member.has_replica = self._can_take_over()
+
+    @property
+    def _kept(self) -> KeptCheckpoints:
+        return KeptCheckpoints(self._state, self._parts)
 
     def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
         """term and slot are those of the coordinator that runs the time service."""
@@ -131,22 +149,20 @@ class OrbitRole:
             is_repeat = self._state.mailbox.last_arrival == (call.parcel.key, time_s)
             if not (is_repeat or (yield from self._debit_load(*load))):
                 return replace(self._build_status(), is_refused=True)
-        self._state.mailbox.clock_s, fragments = time_s, []
+        self._state.mailbox.clock_s, fragments, replica = time_s, [], self._replica
         if self._state.tenure is not None or account.epoch > self._state.handover[0]:
             self._state.handover_bundle = ""
         if isinstance(call, Wake):
             yield from self._handle_wake(call, term, slot)
         elif isinstance(call, Arrival):
-            # The tensors of a revoked lease would only occupy the downlinks.
-            if call.parcel.is_urgent or call.parcel.lease >= account.lease:
-                fragments = yield from courier.accept_parcel(call.parcel, call.data)
+            fragments = yield from self._accept_parcel(call, account)
         elif parcel is not None:
-            self._keep_checkpoint(parcel, call)
-            fragments = yield from courier.acknowledge_parcel(parcel, call)
-            self._drop_obsolete_checkpoints(call)
+            fragments = yield from self._acknowledge_parcel(parcel, call)
         if fragments:
             yield from self._open_bundle(join_fragments(fragments))
-        self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
+        self._encode_parts(
+            isinstance(call, Wake) or bool(fragments) or self._replica is not replica
+        )
         return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
 
     def _collect_unsaved_hop_ends_s(self, account: Account) -> set[float]:
@@ -154,22 +170,50 @@ class OrbitRole:
         ends = (key.partition(" at ")[2] for key in account.load_starts_s)
         return {float(end) for end in ends if end and float(end) > self._courier.time_s}
 
-    def _keep_checkpoint(self, parcel: Parcel, call: Acknowledge) -> None:
-        state = self._state
-        if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
-            if parcel.bundle not in state.fragment_counts:
-                state.checkpoints.append(parcel.bundle)
-            if parcel.count > 1:
-                state.fragment_counts[parcel.bundle] = parcel.count
-            name = self._list_checkpoint_parts(parcel.bundle)[parcel.index]
-            self._parts[name] = self._courier.data[parcel.key]
-        if call.committed_checkpoint in state.checkpoints:
-            state.committed_checkpoint = call.committed_checkpoint
-        kept = {state.committed_checkpoint, *state.checkpoints[-KEPT_CHECKPOINT_COUNT:]}
-        state.checkpoints = [name for name in state.checkpoints if name in kept]
-        state.fragment_counts = {
-            name: count for name, count in state.fragment_counts.items() if name in kept
-        }
+    def _accept_parcel(self, call: Arrival, account: Account) -> Effects[list[bytes]]:
+        state, parcel = self._state, call.parcel
+        if not parcel.is_urgent and parcel.lease < account.lease:
+            return []  # the tensors of a revoked lease would only occupy the downlinks
+        if not (parcel.is_checkpoint and parcel.destination == self._courier.node):
+            return (yield from self._courier.accept_parcel(parcel, call.data))
+        state.mailbox.last_arrival = parcel.key, self._courier.time_s
+        self._kept.add_fragment(parcel, call.data)
+        if state.grant is not None and state.tenure is None:
+            self._start_leading(state.grant)
+        return []
+
+    def _acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
+        data = self._courier.data[parcel.key]
+        if call.is_accepted and parcel.is_kept:
+            self._kept.add_fragment(parcel, data)
+        self._kept.note_commit(call.committed_checkpoint)
+        fragments = yield from self._courier.acknowledge_parcel(parcel, call)
+        self._drop_obsolete_checkpoints(call)
+        if call.is_accepted and parcel.depositary is not None and parcel.depositary != call.target:
+            order = CheckpointOrder(
+                lease=parcel.lease, checkpoint=parcel.bundle, holder=parcel.depositary, suspects=()
+            )
+            yield from self._send_checkpoint(
+                order, parcel.count, {parcel.index: data}, MAX_FAILURE_COUNT
+            )
+        return fragments
+
+    def _send_checkpoint(
+        self,
+        order: CheckpointOrder,
+        count: int,
+        fragments: dict[int, bytes],
+        failure_count: int = 0,
+    ) -> Effects[None]:
+        """Send fragments, by index, of the count that the checkpoint has. See Parcel."""
+        courier = self._courier
+        parcels = courier.build_parcels(order.checkpoint, "Report", count, fragments, order.holder)
+        request = RouteRequest(
+            courier.node, order.holder, courier.time_s, 0, suspects=order.suspects
+        )
+        routing = yield from courier.route_parcels(parcels, request)
+        parcels = [replace(parcel, failure_count=failure_count) for parcel in parcels]
+        courier.post_parcels(parcels, fragments, routing, order.lease)
 
     def _drop_obsolete_checkpoints(self, call: Acknowledge) -> None:
         """Drop the queued checkpoints that call.committed_checkpoint has overtaken.
@@ -189,14 +233,8 @@ class OrbitRole:
             ]
         )
 
-    def _list_checkpoint_parts(self, bundle: str) -> list[str]:
-        """Return the name of the part for each fragment of the checkpoint bundle."""
-        count = self._state.fragment_counts.get(bundle, 0)
-        return [f"{bundle}-{index}" for index in range(count)] or [bundle]
-
     def _can_take_over(self) -> bool:
-        has_returned = self._state.tenure and self._state.tenure.lease_return
-        return self._replica is not None and not (self._waiting or has_returned)
+        return self._replica is not None and not (self._waiting or self._state.tenure)
 
     def _debit_load(
         self, name: str, segments: Segments, power_w: float, time_s: float
@@ -206,8 +244,7 @@ class OrbitRole:
 
     def _encode_parts(self, has_replica_changed: bool) -> None:
         parts, names = self._parts, ["waiting", self._state.handover_bundle]
-        for bundle in self._state.checkpoints:
-            names += self._list_checkpoint_parts(bundle)
+        names += self._kept.list_parts()
         if has_replica_changed:
             parts["waiting"] = encode(self._waiting)
         if self._replica is not None:
@@ -255,7 +292,7 @@ class OrbitRole:
             self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
             self._keep_handover(state.mailbox.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
-            state.tenure = Tenure(due_s=time_s, cause="takeover")
+            state.tenure, state.takeover_epoch = Tenure(due_s=time_s, cause="takeover"), state.epoch
         else:  # it was dismissed, or was down at its turn
             self._drop_replica()
 
@@ -277,63 +314,114 @@ class OrbitRole:
             yield from self._open_bundle(join_fragments(fragments))
 
     def _open_bundle(self, bundle: AnyBundle) -> Effects[None]:
-        state, replica = self._state, self._replica
+        tenure, lease = self._state.tenure, self._replica.notice.lease if self._replica else 0
         if isinstance(bundle, Notice):
-            epoch, successor = state.handover
-            if replica is not None and state.tenure is not None:
-                if not (yield from self._build_leader(replica, state.tenure).handle_notice(bundle)):
-                    self._drop_replica()
-            elif epoch > bundle.handover_epoch:
-                bundle = replace(bundle, handover_epoch=epoch)
-                routing = yield from self._courier.route_bundle(successor, bundle)
-                self._courier.post_bundle(successor, bundle, routing)
+            yield from self._handle_notice(bundle)
+        elif isinstance(bundle, CheckpointOrder):
+            yield from self._execute_order(bundle)
+        elif bundle.lease < lease:
             return
-        lease = replica.notice.lease if replica else 0
-        if bundle.lease < lease or (bundle.lease == lease and state.tenure is not None):
-            return
-        if isinstance(bundle, Grant):
-            yield from self._accept_lease(bundle)
+        elif bundle.lease == lease and tenure is not None:
+            yield from self._open_as_leader(bundle, tenure)
+        elif isinstance(bundle, Grant):
+            if bundle.lease > lease or not self._can_take_over():  # a standby has a newer model
+                yield from self._accept_grant(bundle)
         elif isinstance(bundle, Replication):
             yield from self._accept_replication(bundle)
         elif isinstance(bundle, HandoverFailure):
             yield from self._resume_after_handover(bundle)
 
-    def _accept_lease(self, grant: Grant) -> Effects[None]:
+    def _execute_order(self, order: CheckpointOrder) -> Effects[None]:
+        courier, ground = self._courier, len(self._config.genesis.levels_wh)
+        if fragments := self._kept.get_fragments(order.checkpoint):
+            self._kept.note_commit(order.checkpoint)
+            yield from self._send_checkpoint(order, len(fragments), dict(enumerate(fragments)))
+        else:
+            routing = yield from courier.route_bundle(ground, order)
+            courier.post_bundle(ground, order, routing)
+
+    def _open_as_leader(self, bundle: AnyBundle, tenure: Tenure) -> Effects[None]:
+        """A satellite has room for one fork. A handover replaces a lesser or conceded one."""
+        assert self._replica is not None
+        if isinstance(bundle, Resignation):
+            tenure.roles.accept_resignation(bundle.standby, bundle.appointment)
+        elif isinstance(bundle, Grant):
+            if (bundle.lease, bundle.rescue_count) > self._state.used_grant:
+                yield from self._handle_notice(replace(bundle.notice, needs_reply=True))
+            if self._state.tenure is None:
+                yield from self._accept_grant(bundle)
+        elif isinstance(bundle, Replication) and bundle.replica and bundle.downlink:
+            is_lesser = self._replica.state.sample_count < bundle.replica.state.sample_count
+            if is_lesser or tenure.conceded_epoch is not None:
+                yield from self._accept_replication(bundle)
+
+    def _handle_notice(self, notice: Notice) -> Effects[None]:
+        state, replica, (epoch, successor) = self._state, self._replica, self._state.handover
+        if state.grant is not None and notice.time_s >= state.grant.notice.time_s:
+            is_open = notice.head_hash == state.grant.notice.head_hash
+            state.grant = state.grant if is_open and notice.expiry_s > notice.time_s else None
+        if replica is not None and state.tenure is not None:
+            if not (yield from self._build_leader(replica, state.tenure).handle_notice(notice)):
+                self._drop_replica()
+        elif state.grant is not None:
+            if notice.needs_reply:
+                yield from self._request_model(state.grant)
+        elif epoch > notice.handover_epoch:
+            notice = replace(notice, handover_epoch=epoch)
+            routing = yield from self._courier.route_bundle(successor, notice)
+            self._courier.post_bundle(successor, notice, routing)
+
+    def _accept_grant(self, grant: Grant) -> Effects[None]:
+        if (grant.lease, grant.rescue_count) > self._state.used_grant:
+            self._drop_replica()
+            self._state.grant = grant
+            if not self._start_leading(grant):
+                yield from self._request_model(grant)
+
+    def _start_leading(self, grant: Grant) -> bool:
+        """Return False if the model of grant is not here."""
+        fragments = self._kept.get_fragments(grant.checkpoint)
+        if not fragments and (grant.checkpoint or not grant.has_model):
+            return False
         committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))
-        names = self._list_checkpoint_parts(grant.checkpoint)
-        if grant.checkpoint and not self._parts.keys() >= set(names):
-            yield from self._decline_lease(grant, committed)
-            return
-        self._drop_replica()
-        if grant.checkpoint:
-            report = join_fragments([self._parts[name] for name in names])
-            self._server.restart_from_checkpoint(report.tensors, committed.round_count)
+        if fragments:
+            checkpoint = join_fragments(fragments).tensors
+            self._server.restart_from_checkpoint(checkpoint, committed.round_count)
         else:
             self._server.restart_from_weights(grant.tensors, committed.round_count)
-        expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
-        notice = replace(grant.notice, expiry_s=min(grant.notice.expiry_s, expiry_s))
-        self._replica = Replica(state=committed, notice=notice)
-        self._state.tenure = Tenure(due_s=self._courier.time_s, cause="lease")
+        state, time_s = self._state, self._courier.time_s
+        expiry_s = min(grant.notice.expiry_s, compute_expiry_s(self._config.energy, time_s))
+        self._replica = Replica(state=committed, notice=replace(grant.notice, expiry_s=expiry_s))
+        state.tenure = Tenure(due_s=time_s, cause="rescue" if grant.rescue_count else "lease")
+        state.tenure.downlink.probation_end_s = grant.probation_end_s
+        state.grant, state.used_grant = None, (grant.lease, grant.rescue_count)
+        return True
 
-    def _decline_lease(self, grant: Grant, committed: CommittedState) -> Effects[None]:
-        """Return a lease whose checkpoint is not here, so that the ground tries another relay."""
-        report = Report(
+    def _request_model(self, grant: Grant) -> Effects[None]:
+        courier, ground = self._courier, len(self._config.genesis.levels_wh)
+        request = ModelRequest(
             lease=grant.lease,
-            leader=self._courier.node,
-            parent_hash=grant.notice.head_hash,
-            entries=[],
-            is_final=True,
-            is_expired=True,
+            holder=courier.node,
+            head_hash=grant.notice.head_hash,
+            time_s=courier.time_s,
+            fragment_keys=tuple(item.key for item in courier.mailbox.inbox if item.kind == "Grant"),
         )
-        ground = len(committed.silent)
-        routing = yield from self._courier.route_bundle(ground, report, committed)
-        self._courier.post_bundle(ground, report, routing)
+        committed = _STATE_DECODER.decode(zlib.decompress(grant.state))
+        routing = yield from courier.route_bundle(ground, request, committed)
+        courier.post_bundle(ground, request, routing)
 
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
-        state = self._state
+        state, courier = self._state, self._courier
         is_overtaken = (bundle.epoch, bundle.takeover_s) < (state.epoch, state.takeover_s)
-        if is_overtaken and bundle.downlink is None:  # a dismissal is the last of its epoch
-            return
+        is_used = bundle.appointment <= state.takeover_epoch
+        if (is_overtaken or is_used) and bundle.downlink is None:
+            return  # a dismissal is the last of its epoch
+        if bundle.leader is not None:
+            answer = Resignation(
+                lease=bundle.lease, standby=courier.node, appointment=bundle.appointment
+            )
+            routing = yield from courier.route_bundle(bundle.leader, answer)
+            courier.post_bundle(bundle.leader, answer, routing)
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
         else:
@@ -344,7 +432,8 @@ class OrbitRole:
         if bundle.downlink is not None:
             self._waiting, time_s = [], self._courier.time_s
             state.tenure = Tenure(due_s=time_s, cause="handover", downlink=bundle.downlink)
-            state.tenure.bundle_energy_wh = bundle.energy_wh
+            state.tenure.bundle_energy_wh, state.grant = bundle.energy_wh, None
+            state.tenure.roles = bundle.roles or state.tenure.roles
         for bundle in sorted(self._waiting, key=lambda waiting: waiting.epoch):
             if self._replica and not state.tenure and bundle.parent_hash == self._replica.head_hash:
                 state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s

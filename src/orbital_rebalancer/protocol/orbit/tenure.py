@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -23,7 +24,9 @@ from orbital_rebalancer.protocol.orbit.bundles import (
 from orbital_rebalancer.protocol.orbit.calls import AskService
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.spending_estimate import SpendingEstimate
+from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
 from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
@@ -31,6 +34,7 @@ from orbital_rebalancer.records.lease_rules import (
 )
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import encode_tensors
 
 MAX_REPEATED_SHARE = 0.1
@@ -40,7 +44,21 @@ MIN_TAKEOVER_DELAY_S = 1.5
 TAKEOVER_LATENCY_FACTOR = 3
 """A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
 
-Cause = Literal["lease", "handover", "takeover", "restart"]
+MIN_RELAY_COUNT = 2
+"""A checkpoint that fewer relays keep whole is also deposited with a neighbor of the leader."""
+MAX_DEPOSIT_RATIO = 2
+"""That may cost this multiple of the checkpoint's energy, since a crosslink has two radios."""
+
+Cause = Literal["lease", "handover", "takeover", "restart", "rescue"]
+Verdict = Literal["outranked", "abandoned"]
+
+
+def map_neighbors(schedule: Schedule, silent: BoolArray) -> dict[int, int]:
+    """Return, by contact, the satellites that get the plan from the leader and are not silent."""
+    hops = schedule.hops
+    hops = hops[(hops["kind"] == HopKind.BROADCAST) & (hops["source"] == schedule.leader)]
+    hops = hops[hops["contact"] != LOOPBACK_CONTACT]
+    return dict(hops[~silent[hops["target"]]][["contact", "target"]].tolist())
 
 
 class LeaseReturn(msgspec.Struct):
@@ -64,9 +82,21 @@ class Tenure(msgspec.Struct, kw_only=True):
     standbys: dict[int, tuple[bytes, float]] = {}
     """By standby, the last entry sent to it and the planned arrival of the server's state."""
     takeover_s: float = math.inf
-    """If this leader is down beyond that time, a standby has replaced it."""
-    outranked: tuple[int, float, float] | None = None
-    """The delivered epoch, and the first and last time since at which a rival had a higher rank."""
+    """If this leader is down beyond that time, a standby may have replaced it."""
+    roles: StandbyRoles = msgspec.field(default_factory=StandbyRoles)
+    verdict: Verdict | None = None
+    """What the rivals in the last epoch's reports imply for this fork."""
+    first_rival: tuple[int, float] = (-1, 0.0)
+    """The delivered epoch at which a greater rival was first reported, and the time of that."""
+    conceded_epoch: int | None = None
+    """Set while it lets another fork lead: the last plan that it had admitted at its last wake."""
+    concession_count: int = 0
+    epoch_s: float = 0.0
+    """The duration of its last plan."""
+    interruption_count: int = 0
+    """The consecutive epochs during which this leader has failed."""
+    follows_outage: bool = False
+    """See PlannerInput. It holds until the next epoch has run."""
     shortfalls_wh: dict[int, float] = {}
     """What the last reports say is missing from the estimated levels."""
     bundle_energy_wh: float = 0.0
@@ -102,10 +132,12 @@ class LeaderOutbox:
             if (routing := (yield from courier.route_request(request))).routes:
                 downlink.checkpoint_size = len(bundle.tensors), routing.energy_wh / request.bits
 
-    def _post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> float:
+    def _post_bundle(
+        self, destination: int, bundle: Bundle, routing: Routing, depositary: int | None = None
+    ) -> float:
         """Return the planned arrival, which is infinite without a route."""
         self._tenure.bundle_energy_wh += routing.energy_wh
-        self._courier.post_bundle(destination, bundle, routing)
+        self._courier.post_bundle(destination, bundle, routing, depositary)
         return routing.arrival_s
 
     def _send_bundle(self, destination: int, bundle: Bundle) -> Effects[float]:
@@ -117,9 +149,11 @@ class LeaderOutbox:
         send_s = busy_until_s + compute_heartbeat_interval_s(self._courier.time_s)
         self._tenure.downlink.next_heartbeat = leader, send_s
         arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, send_s)
-        heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
-        arrival_s = yield from self._send_bundle(self._ground, heartbeat)
         downlink = self._tenure.downlink
+        heartbeat = Heartbeat(
+            lease=self._lease, leader=leader, next_arrival_s=arrival_s, branch=downlink.branch
+        )
+        arrival_s = yield from self._send_bundle(self._ground, heartbeat)
         if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
             downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
 
@@ -140,26 +174,27 @@ class LeaderOutbox:
         heartbeat = replace(heartbeat, busy_until_s=self._replica.state.time_s)
         yield from self._send_bundle(self._ground, heartbeat)
 
-    def withdraw_reports(self) -> Effects[None]:
-        digests = [digest for digest, _ in self._tenure.downlink.in_flight]
-        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, withdrawn=digests)
-        yield from self._send_bundle(self._ground, heartbeat)
+    def renew_heartbeat(self, busy_until_s: float) -> Effects[bool]:
+        """Send a heartbeat if the ground expects one before busy_until_s. Return whether so."""
+        sender, send_s = self._tenure.downlink.next_heartbeat or (None, 0.0)
+        if is_due := sender != self._courier.node or send_s < busy_until_s:
+            yield from self.send_heartbeat(self._courier.node, busy_until_s)
+        return is_due
 
-    def report_progress(self, deadline_s: float, plan_wh: float) -> Effects[None]:
-        """Send what is due before an epoch that lasts until deadline_s, and spends plan_wh."""
-        downlink, satellite = self._tenure.downlink, self._courier.node
+    def report_progress(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
+        """Send what is due before the epoch of schedule, which spends plan_wh."""
+        downlink, deadline_s = self._tenure.downlink, schedule.deadline_s
         round_count = self._replica.state.round_count
-        sender, send_s = downlink.next_heartbeat or (None, 0.0)
-        if is_heartbeat_due := sender != satellite or send_s < deadline_s:
-            yield from self.send_heartbeat(satellite, deadline_s)
+        is_heartbeat_due = yield from self.renew_heartbeat(deadline_s)
         self._forget_reports(is_all=False)
         if new_round_count := round_count - downlink.checkpoint_round_count:
             is_due = new_round_count >= int(CHECKPOINT_SHARE * round_count)
             is_due |= deadline_s - downlink.checkpoint_s >= 2 * CHECKPOINT_SHARE * deadline_s
         else:
             is_due = is_heartbeat_due
+        is_due &= self._courier.time_s >= downlink.probation_end_s
         if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
-            yield from self._send_report(deadline_s, plan_wh)
+            yield from self._send_report(schedule, plan_wh)
 
     def send_final_report(self, lease_return: LeaseReturn) -> Effects[None]:
         """Send everything that is not known to be committed.
@@ -234,12 +269,12 @@ class LeaderOutbox:
     def _build_request(self, report: Report) -> RouteRequest:
         return self._courier.build_request(self._ground, report, self._replica.state)
 
-    def _send_report(self, deadline_s: float, plan_wh: float) -> Effects[None]:
+    def _send_report(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
         replica, downlink, courier = self._replica, self._tenure.downlink, self._courier
         report = self._build_report()
         if not report.entries:
             return
-        if downlink.pause_end_s or replica.state.suspects.any():
+        if downlink.pause_end_s or replica.state.silent.any() or replica.state.failed_links:
             # After failures, a report that is not much larger for it depends on no earlier one.
             tensor_bits = courier.count_bits(len(report.tensors), len(report.tensors))
             if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
@@ -253,7 +288,7 @@ class LeaderOutbox:
             interval_s = courier.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
             delay_s = CHECKPOINTS_PER_PASS * interval_s
             # The target needs several versions, so none is left out if the budget ends first.
-            delay_wh = plan_wh * delay_s / (deadline_s - courier.time_s)
+            delay_wh = plan_wh * delay_s / (schedule.deadline_s - courier.time_s)
             is_later_affordable = self.spending.can_afford(delay_wh + routing.energy_wh)
             if is_later_affordable and courier.time_s + delay_s < routing.arrival_s < math.inf:
                 later_request = replace(request, ready_s=courier.time_s + delay_s)
@@ -261,13 +296,33 @@ class LeaderOutbox:
                 if later.arrival_s < routing.arrival_s + interval_s:
                     return
         if routing.routes and self.spending.can_afford(plan_wh + routing.energy_wh):
-            yield from self._post_report(report, request, routing)
+            depositary = yield from self._reserve_deposit(report, routing, schedule, plan_wh)
+            yield from self._post_report(report, request, routing, depositary)
+
+    def _reserve_deposit(
+        self, report: Report, routing: Routing, schedule: Schedule, plan_wh: float
+    ) -> Effects[int | None]:
+        """Return the neighbor that gets a copy of report, if one is needed and is cheap."""
+        route, *other_routes = routing.routes
+        if not report.tensors or (len(route) > MIN_RELAY_COUNT and not other_routes):
+            return None
+        neighbors = map_neighbors(schedule, self._replica.state.silent)
+        neighbor = next((node for contact, node in neighbors.items() if contact != route[0]), None)
+        if neighbor is None:
+            return None
+        deposit = yield from self._courier.route_bundle(neighbor, report, self._replica.state)
+        is_affordable = self.spending.can_afford(plan_wh + routing.energy_wh + deposit.energy_wh)
+        is_affordable &= deposit.energy_wh <= MAX_DEPOSIT_RATIO * routing.energy_wh
+        if not (deposit.routes and is_affordable):
+            return None
+        self._tenure.bundle_energy_wh += deposit.energy_wh
+        return neighbor
 
     def _post_report(
-        self, report: Report, request: RouteRequest, routing: Routing
+        self, report: Report, request: RouteRequest, routing: Routing, depositary: int | None = None
     ) -> Effects[None]:
         downlink = self._tenure.downlink
-        self._post_bundle(self._ground, report, routing)
+        self._post_bundle(self._ground, report, routing, depositary)
         downlink.in_flight.append((report.head_hash, routing.arrival_s))
         downlink.unanswered_wh += routing.energy_wh
         if downlink.has_lost_report:
@@ -281,12 +336,14 @@ class LeaderOutbox:
     def hand_over(self, successor: int) -> Effects[bool]:
         """Send the whole state to successor, and return whether it has a route."""
         replica, tenure = self._replica, self._tenure
+        yield from self.dismiss_standbys(replica.state.epoch)
         bundle = Replication(
             lease=self._lease,
             tensors=encode_tensors(self._server.state),
             epoch=replica.state.epoch,
             replica=replica,
             downlink=tenure.downlink,
+            roles=tenure.roles,
         )
         routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
         if not (routing.routes and self.spending.can_afford(routing.energy_wh)):
@@ -296,9 +353,15 @@ class LeaderOutbox:
         return self._post_bundle(successor, bundle, routing) < math.inf
 
     def dismiss_standbys(self, epoch: int, kept: tuple[int, ...] = ()) -> Effects[None]:
-        for standby in sorted(self._tenure.standbys.keys() - kept):
-            del self._tenure.standbys[standby]
-            yield from self._send_bundle(standby, Replication(lease=self._lease, epoch=epoch))
+        tenure = self._tenure
+        for standby in sorted({*tenure.standbys, *tenure.roles.appointed}.difference(kept)):
+            appointment = tenure.roles.get_first_epoch(standby, epoch)
+            tenure.standbys.pop(standby, None)
+            tenure.roles.dismiss_standby(standby)
+            dismissal = Replication(
+                lease=self._lease, epoch=epoch, appointment=appointment, leader=self._courier.node
+            )
+            yield from self._send_bundle(standby, dismissal)
 
     def _predict_replication_s(self, standby: int, tensors: bytes, time_s: float) -> Effects[float]:
         """Return when a bundle with tensors that leaves at time_s will reach standby."""
@@ -317,7 +380,12 @@ class LeaderOutbox:
         takeovers_s, takeover_s, tenure.standby_wh = {}, deadline_s, 0.0
         for standby in plan.schedule.standbys:
             parent_hash, state_arrival_s = tenure.standbys.pop(standby, (b"", 0.0))
-            bundle = Replication(lease=self._lease, epoch=plan.epoch, takeover_s=takeover_s)
+            bundle = Replication(
+                lease=self._lease,
+                epoch=plan.epoch,
+                takeover_s=takeover_s,
+                appointment=tenure.roles.get_first_epoch(standby, plan.epoch),
+            )
             if (entries := replica.list_entries_after(parent_hash)) is None:
                 bundle = replace(
                     bundle, tensors=encode_tensors(self._server.state), replica=replica
@@ -336,6 +404,7 @@ class LeaderOutbox:
                 takeovers_s[standby] = takeover_s = bundle.takeover_s
                 state_arrival_s = routing.arrival_s if entries is None else state_arrival_s
                 tenure.standbys[standby] = replica.head_hash, state_arrival_s
+                tenure.roles.appoint_standby(standby, plan.epoch)
                 step_wh = plan.schedule.step_s * float(self._compute_w[standby]) / HOUR_S
                 tenure.bundle_energy_wh += step_wh
                 tenure.standby_wh += step_wh + (0.0 if entries is None else routing.energy_wh)

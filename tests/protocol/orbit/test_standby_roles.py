@@ -1,0 +1,110 @@
+"""Failures do not multiply the leaders. Of two forks that meet, one stops but keeps its state."""
+
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    ScriptedPlanner,
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    list_version_times_s,
+    run_job,
+    wrap_function,
+)
+from protocol.orbit.test_failed_leaders import list_parcels, list_successions
+
+from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
+from orbital_rebalancer.records.log import Commit, Plan
+
+NO_GROUND = build_fault("partition", (4, 5), 5, 9000)
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    settings = {"planner.policy": "none", "training.horizon_s": 160}
+    return build_mesh_job(tmp_path_factory.mktemp("mesh"), **settings)
+
+
+def list_schedules(cluster, leader):
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    return [schedule for schedule in schedules if schedule.leader == leader]
+
+
+def run_with_a_new_standby(job, patch, faults):
+    """The planner replaces the standby sat2 by sat3 from 20 s on."""
+    planner = ScriptedPlanner(job.planner, standbys=(1, 2))
+
+    @wrap_function(patch, planner, "schedule_epoch")
+    def replace_standby(original, snapshot):
+        schedule = original(snapshot)
+        is_replaced = snapshot.leader == 0 and snapshot.time_s > 20
+        return replace(schedule, standbys=(1, 3)) if is_replaced else schedule
+
+    cluster = build_cluster(job, faults, planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+def test_standby_that_takes_over_recruits_only_once_the_ground_has_committed_it(job):
+    faults = [build_fault("partition", (4, 5), 5, 70), build_fault("crash", (0,), 15, 9000)]
+    schedules = list_schedules(run_job(job, faults, standbys=(1, 2)), 1)
+    assert 70 < min(item.start_s for item in schedules if item.standbys) < 120
+    assert schedules[0].start_s < 30
+
+
+def test_standby_is_replaced_once_it_has_resigned(job, monkeypatch):
+    cluster = run_with_a_new_standby(job, monkeypatch, [NO_GROUND])
+    assert [item.standbys for item in list_schedules(cluster, 0)[2:5]] == [(1, 2), (1,), (1, 3)]
+    assert list_parcels(cluster, "Resignation")[0].source == 2
+
+
+@pytest.mark.parametrize("has_ground", [False, True])
+def test_unreachable_standby_is_replaced_only_after_a_commit(job, monkeypatch, has_ground):
+    faults = [build_fault("partition", (2,), 15, 9000), *[NO_GROUND] * (not has_ground)]
+    cluster = run_with_a_new_standby(job, monkeypatch, faults)
+    assert list_schedules(cluster, 0)[-1].standbys == ((1, 3) if has_ground else (1,))
+
+
+def test_resignation_of_an_earlier_appointment_frees_no_role():
+    roles = StandbyRoles()
+    for standby in 1, 2:
+        roles.appoint_standby(standby, 7)
+    roles.dismiss_standby(2)
+    roles.accept_resignation(2, 3)
+    assert roles.select_standbys((1, 2, 3)) == (1,)
+    roles.accept_resignation(2, 7)
+    assert roles.select_standbys((1, 3, 4)) == (1, 3)
+
+
+def test_fork_with_fewer_samples_stops_although_it_has_more_rounds(job):
+    cluster = run_job(job, [NO_GROUND, build_fault("partition", (0,), 15, 60)], standbys=(1,))
+    rounds = [item for item in list_records(cluster, Commit) if item.round and item.time_s < 60]
+    assert 2 * sum(item.leader == 0 for item in rounds) > len(rounds)
+    assert list_schedules(cluster, 0)[-1].start_s < 100 < list_schedules(cluster, 1)[-1].start_s
+    assert get_violation_codes(cluster) == set()
+
+
+def test_outranked_leader_resumes_when_its_rival_fails(job):
+    faults = [
+        NO_GROUND,
+        build_fault("partition", (0,), 15, 50),
+        build_fault("crash", (1,), 85, 9000),
+    ]
+    cluster = run_job(job, faults, standbys=(1,))
+    starts_s = [item.start_s for item in list_schedules(cluster, 0)]
+    assert not any(75 < start_s < 95 for start_s in starts_s)
+    assert starts_s[-1] > 130
+    assert get_violation_codes(cluster) == set()
+
+
+def test_leader_that_returns_after_its_standby_has_failed_too_leads_again(job):
+    faults = [build_fault("partition", (4, 5), 5, 120), build_fault("crash", (0, 1), 15, 50)]
+    cluster = run_job(job, faults, standbys=(1,))
+    assert list_successions(cluster) == [(0, "lease"), (0, "restart")]
+    assert list_schedules(cluster, 0)[3].start_s < 90
+    assert max(list_version_times_s(cluster)) > 120
+    assert get_violation_codes(cluster) == set()
