@@ -285,8 +285,14 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
     trained_classes = snapshot.held_counts[trains].any(0)
     if (is_omitted := eligible_classes & ~trained_classes).any():
         holders = snapshot.held_counts[:, is_omitted].any(1)
-        assert 10 * world.tiles_per_s[holders].max() < world.tiles_per_s[trains].max()
-        assert world.tiles_per_s[holders].max() * (schedule.deadline_s - schedule.start_s) < 1
+        rows, duration_s = world.contacts.rows, schedule.deadline_s - schedule.start_s
+        holder_bps, trainer_bps = (
+            rows["rate_bps"][np.isin(rows["target"], np.flatnonzero(mask))].max(initial=0)
+            for mask in (holders, trains)
+        )
+        if 10 * holder_bps >= trainer_bps:
+            assert 10 * world.tiles_per_s[holders].max() < world.tiles_per_s[trains].max()
+            assert world.tiles_per_s[holders].max() * duration_s < 1
         assert training.target_accuracy < trained_classes.mean()
         assert not training.target_class_recall
     solve_s = 1.0 if scenario.planner.planning_s == "measured" else scenario.planner.planning_s

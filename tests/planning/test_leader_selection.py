@@ -4,9 +4,9 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from orbit_support import build_mesh_job
+from orbit_support import build_mesh_job, list_version_times_s
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
-from protocol.orbit.test_failed_leaders import write_rows
+from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 
@@ -124,3 +124,12 @@ def test_satellite_that_lacks_classes_gets_the_lease_only_with_nearly_all_tiles(
     path.write_text("\n".join(["satellite," + ",".join(CLASS_NAMES), *rows]))
     settings = {"data.label_counts": str(path), "training.target_accuracy": 0.5}
     assert select_chain_leader(tmp_path, **settings) in expected_leaders
+
+
+def test_leader_leaves_a_group_whose_only_downlink_follows_the_horizon(tmp_path):
+    rows = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations(range(3), 2)]
+    rows += ["sat2,sat3,0,100,1e9", "gs0,sat3,0,9000,1e9", "gs1,sat0,8000,8300,1e9"]
+    settings = {"training.horizon_s": 300, "training.tiles_per_s": 0.5}
+    settings |= {"training.samples_per_round": 16, "constellation.period_s": 200}
+    cluster = run_planned_job(build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **settings))
+    assert max(list_version_times_s(cluster)) > 200

@@ -1,8 +1,16 @@
 """The planner takes the candidate with the earliest forecast."""
 
 import pytest
-from planning.scheduling_worlds import build_walker_case
-from planning.test_search import AUTO, forecast_case
+from msgspec.structs import replace
+from planning.scheduling_worlds import build_planner, build_walker_case
+from planning.test_search import AUTO, SLOW_ARITHMETIC, WATER_ONLY_COUNTS, forecast_case
+
+from orbital_rebalancer.planning.explain import explain_plan
+from orbital_rebalancer.planning.forecast import forecast_run, select_first_decision
+from orbital_rebalancer.planning.planner_state import decode_state
+from orbital_rebalancer.planning.review import review_decision
+from orbital_rebalancer.planning.rollout import Rollout
+from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 CHANGING_PAIRS = AUTO | {
     "constellation.altitude_km": 1500,
@@ -23,3 +31,44 @@ def test_forecast_of_planned_is_no_later_than_that_of_a_fixed_policy(policy):
     )
     margin = 1.0 if policy == "none" else 1.1
     assert planned.mission_time_s <= margin * fixed.mission_time_s
+
+
+def test_plan_lists_the_chosen_candidate_beside_no_move_and_the_ground():
+    explanation = explain_plan(build_planner(*build_walker_case(CHANGING_PAIRS)))
+    rows, planned = explanation.alternatives, explanation.forecasts["planned"]
+    assert {("ground", "none"), ("orbit", "none")} <= {(row.aggregator, row.move) for row in rows}
+    assert [row.mission_time_s for row in rows if row.is_chosen] == [planned.mission_time_s]
+    unmoved_s = min(row.mission_time_s for row in rows if row.move == "none")
+    assert planned.mission_time_s <= unmoved_s == explanation.forecasts["none"].mission_time_s
+
+
+def test_first_epoch_adopts_the_forecast_that_plan_shows():
+    planner = build_planner(*build_walker_case(AUTO))
+    schedule = planner.schedule_epoch(snapshot := planner.build_initial_snapshot())
+    decision = decode_state(replace(snapshot, planner_state=schedule.planner_state)).decision
+    assert decision.outcome.time_s == forecast_run(planner).mission_time_s
+
+
+@pytest.mark.parametrize("overrides", [AUTO, SLOW_ARITHMETIC | {"training.aggregator": "orbit"}])
+def test_strides_agree_with_scheduling_every_epoch(overrides):
+    planner = build_planner(*build_walker_case(overrides)[:2], WATER_ONLY_COUNTS)
+    candidate, snapshot = select_first_decision(planner).best, planner.build_initial_snapshot()
+    while planner.restore_state(snapshot).progress.progress < 1:
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), planner.world)
+    rollout = candidate.rollout
+    assert len(rollout.steps) < snapshot.round_count
+    assert rollout.predict_training_end() == pytest.approx(snapshot.time_s, rel=0.1)
+    assert rollout.snapshots[-1].spent_wh == pytest.approx(snapshot.spent_wh, rel=0.15)
+
+
+def test_no_satellite_requests_more_tiles_than_it_will_draw():
+    planner = build_planner(*build_walker_case(SLOW_ARITHMETIC)[:2], WATER_ONLY_COUNTS)
+    snapshot = planner.build_initial_snapshot()
+    state = planner.restore_state(snapshot)
+    review_decision(planner, snapshot, state)
+    action = state.decision.action._replace(floor_count=2000.0, target_name=None)
+    state.decision = replace(state.decision, action=action)
+    rollout = Rollout(planner, snapshot, state)
+    rollout.advance()
+    sample_count = sum(step.epoch_count * step.sample_totals.sum() for step in rollout.steps)
+    assert 0 < rollout.count_moved_tiles() < 1.5 * sample_count

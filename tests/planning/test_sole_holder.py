@@ -52,3 +52,16 @@ def test_rounds_of_an_overdue_job_wait_for_the_class(progress, round_count, expe
         snapshot, planner_state=state.to_bytes(), round_count=round_count
     )
     assert build_planner(*case).schedule_epoch(snapshot).sample_counts[0].any() == expected
+
+
+def test_round_does_not_wait_for_a_sole_holder_with_slow_links():
+    def measure_round(holder_rate_bps):
+        contacts = connect_pairs([(6, satellite) for satellite in range(1, 6)])
+        contacts += connect_pairs([(6, 0)], rate_bps=holder_rate_bps)
+        overrides = {"training.min_participation": 0.5, "training.target_accuracy": 0.5}
+        case = build_table_world(6, contacts, overrides | {"training.model_bytes": 20e6})
+        (_, schedule), _ = run_epochs(*case, build_straggler_case()[2], 2)
+        assert len(schedule.training)
+        return schedule.deadline_s - schedule.start_s
+
+    assert measure_round(1e6) < 5 * measure_round(1e3)

@@ -22,6 +22,9 @@ from orbital_rebalancer.planning.strategy import BASELINE_POLICIES
 CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)
 """The budgets on the energy curve, relative to the energy of the chosen plan."""
 
+CURVE_STEP_COUNT = 24
+"""The roll-outs behind that curve are coarser than a forecast's."""
+
 PLACEMENTS = ("initial", "final")
 
 
@@ -114,7 +117,8 @@ def _build_point(budget_wh: float | None, forecast: Forecast) -> EnergyPoint:
 def _forecast_budget(planner: Planner, budget_wh: float) -> EnergyPoint:
     training = replace(planner.scenario.training, energy_budget_wh=budget_wh)
     try:
-        return _build_point(budget_wh, forecast_run(planner.build_variant(training=training)))
+        variant = planner.build_variant(training=training)
+        return _build_point(budget_wh, forecast_run(variant, max_epoch_count=CURVE_STEP_COUNT))
     except InfeasibleError:
         return EnergyPoint(budget_wh, budget_wh, training.horizon_s, False)
 

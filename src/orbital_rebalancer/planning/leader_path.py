@@ -52,6 +52,8 @@ class PathRules(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defau
     """Whether a group behind slow links or drained relays is rated as if they did not limit it."""
     follows_table: bool = False
     """Whether the first path is chosen for the satellites of a move table."""
+    ends_at_horizon: bool = False
+    """Whether the downlinks of a contact table count only until training.horizon_s."""
     excluded: tuple[int, ...] = ()
     """Satellites that have lost most of their time as leaders."""
 

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import estimate_link_time
@@ -106,7 +107,7 @@ class LeaderPlanner:
     """Plans the leader's path, and decides when to follow it."""
 
     def __init__(self, scenario: Scenario, world: World, budget: EnergyBudget) -> None:
-        self._scenario, self._world, self._budget = scenario, world, budget
+        self._scenario, self.world, self._budget = scenario, world, budget
         self._state_bits = STATE_MODEL_COUNT * 8 * scenario.training.model_bytes
         self.mesh_bps = 8 * scenario.training.model_bytes / (budget.hop_s + 1e-12)
 
@@ -126,7 +127,7 @@ class LeaderPlanner:
             snapshot = msgspec.structs.replace(snapshot, silent=snapshot.silent | ~is_candidate)
         elif not path.stock_count:  # A stock makes up for the classes that the cohort lacks.
             model_bits = 8 * self._scenario.training.model_bytes
-            isolation = review_isolation(self._world, snapshot, isolation, model_bits)
+            isolation = review_isolation(self.world, snapshot, isolation, model_bits)
         if snapshot.leader is not None and isolation.unreachable:
             starts_s, leaders = (snapshot.time_s,), (snapshot.leader,)
             path = LeaderPath(starts_s, leaders, slot_s=path.slot_s, rules=path.rules)
@@ -144,7 +145,7 @@ class LeaderPlanner:
         remaining_progress: float,
     ) -> LeaderPath:
         """Return path, or a new one if it has expired or the leader has left it."""
-        start_s, world, rules = snapshot.time_s, self._world, path.rules
+        start_s, world, rules = snapshot.time_s, self.world, path.rules
         if not snapshot.held_counts.any():
             return LeaderPath(expiry_s=start_s + MIN_SLOT_S, rules=rules)
         recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-4, 3))
@@ -166,6 +167,8 @@ class LeaderPlanner:
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
             timeline = build_timeline(world, snapshot, span_s, slot_count)
             model = replace(model, subnets=subnets, rules=rules)
+            if rules.ends_at_horizon:
+                model = replace(model, last_departures_s=self._timely_departures_s)
             path = search_leader_path(timeline, model, snapshot.leader)
             if path.finish_s < start_s + span_s or span_s >= max_span_s:
                 break
@@ -192,14 +195,14 @@ class LeaderPlanner:
         if snapshot.leader is None or deadline_s < path.ready_s:
             return None
         if path.isolation and path.isolation.unreachable:
-            return self._world.satellite_count
+            return self.world.satellite_count
         due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
             return self._relieve_drained_leader(snapshot, deadline_s)
         # State that misses its contact may travel for an orbit, so it gets twice its link time.
         end_s = max(due_s + path.slot_s / 2, deadline_s + 2 * path.state_bits / self.mesh_bps)
         later = msgspec.structs.replace(snapshot, time_s=end_s)
-        (labels,) = build_timeline(self._world, later, 0.0, 1).labels
+        (labels,) = build_timeline(self.world, later, 0.0, 1).labels
         return successor if labels[successor] == labels[snapshot.leader] else None
 
     def _relieve_drained_leader(self, snapshot: PlannerInput, deadline_s: float) -> int | None:
@@ -208,14 +211,14 @@ class LeaderPlanner:
         spare_wh = self._budget.compute_spare_energy(snapshot, snapshot.time_s)
         if spare_wh[snapshot.leader] > handover_wh:
             return None
-        links = get_links(self._world, deadline_s, deadline_s, snapshot.failed_links)
+        links = get_links(self.world, deadline_s, deadline_s, snapshot.failed_links)
         is_open = links.end_s > deadline_s + links.compute_durations(self._state_bits)
         charged = np.flatnonzero((spare_wh > MIN_TENURE_RATIO * handover_wh) & ~snapshot.silent)
         targets = np.intersect1d(links.target[is_open & (links.source == snapshot.leader)], charged)
         return int(targets[spare_wh[targets].argmax()]) if len(targets) else None
 
     def _estimate_round(self, cost: RoundCost, cohort_size: int, sample_total: float) -> float:
-        training_s = float(compute_work(cost, sample_total) / np.median(self._world.tiles_per_s))
+        training_s = float(compute_work(cost, sample_total) / np.median(self.world.tiles_per_s))
         link_s = estimate_link_time(cost, cohort_size, [self.mesh_bps]) * (cohort_size > 1)
         return training_s + link_s + cost.step_s
 
@@ -245,7 +248,7 @@ class LeaderPlanner:
         remaining_progress: float,
         span_s: float,
     ) -> PathModel:
-        world, scenario = self._world, self._scenario
+        world, scenario = self.world, self._scenario
         sizes, rates, round_counts, sample_counts = curve
         end_s = min(snapshot.time_s + span_s, world.energy.end_s)
         spare_wh_per_s = self._budget.compute_spare_energy(snapshot, end_s).clip(0) / span_s
@@ -279,11 +282,19 @@ class LeaderPlanner:
         budget = self._budget
         relay_wh = budget.compute_spare_energy(snapshot, end_s)
         relay_wh = (relay_wh + budget.get_relay_reserves(end_s)[1]).clip(0)
-        orbit_wh = relay_wh + budget.mean_income_w * self._world.energy.period_s / HOUR_S
+        orbit_wh = relay_wh + budget.mean_income_w * self.world.energy.period_s / HOUR_S
         bits = 8 * self._scenario.training.model_bytes * relay_wh / (budget.mesh_leaf_wh + 1e-18)
         is_drained = DRAINED_ENERGY_RATIO * orbit_wh < np.median(orbit_wh)
         return np.where(is_drained, bits / span_s, np.inf)
 
     @cached_property
     def _last_departures_s(self) -> FloatArray:
-        return find_last_departures_s(self._world)
+        return find_last_departures_s(self.world)
+
+    @cached_property
+    def _timely_departures_s(self) -> FloatArray:
+        """The last departures if the contact table ended at training.horizon_s."""
+        contacts = ContactPlan(
+            self.world.contacts.rows.copy(), end_s=self._scenario.training.horizon_s
+        )
+        return find_last_departures_s(replace(self.world, contacts=contacts))

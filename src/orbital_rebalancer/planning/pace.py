@@ -42,8 +42,11 @@ class Pace(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def blame_leader(self, leader_count: int) -> Self:
         """Return the pace after leader_count leaders are replaced. Each is a less likely cause."""
-        ground_s, orbit_s = self.delays_s
-        return replace(self, delays_s=(ground_s, orbit_s * (1 - 1 / leader_count)))
+        blamed_s = self.delays_s[True] / leader_count
+        observed_s, delays_s = (
+            (ground_s, orbit_s - blamed_s) for ground_s, orbit_s in (self.observed_s, self.delays_s)
+        )
+        return replace(self, observed_s=observed_s, delays_s=delays_s)
 
     def predict_delay(self, is_in_orbit: bool, remaining_s: float) -> float:
         """Return what the measured pace adds to remaining_s.

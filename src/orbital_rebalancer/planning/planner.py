@@ -471,7 +471,7 @@ class Planner:
             training = replace(training, max_samples_per_round=total)
         may_omit = training.min_participation == "auto" and snapshot.round_count > 0
         is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
-        is_omitted = find_omitted_classes(training, self.world.tiles_per_s, snapshot, state, option)
+        is_omitted = find_omitted_classes(training, self.world, snapshot, state, option)
         end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         demand = option.demand._replace(is_overdue=is_overdue & ~is_omitted, end_s=end_s)
         # Further trainers only shorten the job, but the search has fitted its own to the budget.

@@ -44,6 +44,8 @@ class Proposer:
         self._strategy, self._snapshot, self._state = strategy, snapshot, state
         self._policy = strategy.scenario.planner.policy
         self._rules = PathRules(excluded=excluded)
+        contacts = strategy.leaders.world.contacts
+        self._table_end_s = 0.0 if contacts.is_computed else contacts.end_s
         choices = strategy.list_aggregators(snapshot, state)
         paths = self._list_paths() if True in choices else []
         first = replace(state, path=paths[0]) if paths else state
@@ -76,7 +78,9 @@ class Proposer:
     def list_baselines(self, is_in_orbit: bool) -> list[Proposal]:
         """Return the proposals that BASELINE_POLICIES have for that aggregator."""
         names = (
-            BASELINE_POLICIES if not self._snapshot.round_count else [self._state.decision.policy]
+            BASELINE_POLICIES
+            if self._state.decision.search_s is None
+            else [self._state.decision.policy]
         )
         return [
             self._propose_policy(search, name, True)
@@ -104,6 +108,10 @@ class Proposer:
         if path.has_slow_groups or self._state.path.rules.ignores_slow_links:
             other = self._search_path(replace(self._rules, ignores_slow_links=True))
             paths += [other] if other.has_slow_groups and other.leaders != path.leaders else []
+        horizon_s = self._strategy.scenario.training.horizon_s
+        if horizon_s < min(path.finish_s, self._table_end_s):
+            other = self._search_path(replace(self._rules, ends_at_horizon=True))
+            paths += [other] if other.leaders != path.leaders else []
         if self._strategy.may_follow_table(self._snapshot):
             other = self._search_path(replace(self._rules, follows_table=True))
             paths = [other, *paths] if other.leaders != path.leaders else paths

@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS
+from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
@@ -36,6 +38,13 @@ BUNDLE_DUTY = 0.5
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
 MIN_INTERVAL_TILE_COUNT = 4
+
+
+def _limit_requests(demand: Demand, max_counts: IntArray) -> Demand:
+    """Return demand with at most max_counts[N, C] requested tiles, the most valuable ones."""
+    limits = np.maximum(max_counts, 0)[..., None]
+    counts = np.diff(np.minimum(demand.request_counts.cumsum(2), limits), prepend=0)
+    return replace(demand, request_counts=counts)
 
 
 class Redistributor:
@@ -117,9 +126,11 @@ class Redistributor:
             snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
         if floor_count:
-            limits = np.maximum(floor_count - snapshot.held_counts, 0)[..., None]
-            counts = np.diff(np.minimum(demand.request_counts.cumsum(2), limits), prepend=0)
-            demand = replace(demand, request_counts=counts)
+            demand = _limit_requests(demand, floor_count - snapshot.held_counts)
+        elif is_planned:
+            demand = _limit_requests(
+                demand, self._count_drawn_tiles(snapshot, state, draft, demand)
+            )
         plan = self.router.solve(demand, routing, start_s, end_s)
         plan = self._fit_energy_budget(plan, snapshot, state)
         backoff_count = min(max(2 * state.backoff_count, 1), TUNING.max_backoff_interval_count)
@@ -132,6 +143,23 @@ class Redistributor:
         is_displaced = np.minimum(self.compute_plan_energy(plan), budgets_wh) > surplus_wh
         displaced = tuple(np.flatnonzero(is_displaced).tolist())
         return SolvedFlows(plan.to_bytes(), snapshot.time_s, ready_s, displaced, demand.reason)
+
+    def _count_drawn_tiles(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, demand: Demand
+    ) -> IntArray:
+        """Return the further tiles[N, C] that the satellites will draw, if the job runs long."""
+        decision, speeds = state.decision, self._world.tiles_per_s
+        round_count = (
+            LENGTH_RATIOS[-1] * state.predict_remaining_share() * decision.outcome.round_count
+        )
+        totals = np.maximum(
+            decision.action.sample_total * speeds / np.median(speeds), draft.sample_totals
+        )
+        if len(draft.training) and decision.action.trainer_share == 1:
+            round_count *= len(draft.training) / len(draft.forest.members)  # They take turns.
+        class_counts = np.count_nonzero(demand.request_counts.sum(2), axis=1).clip(1)
+        counts = np.ceil(round_count * totals / class_counts).clip(1, 2**40).astype(np.int64)
+        return np.asarray(counts[:, None] - snapshot.held_counts)
 
     def solve_supply(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft

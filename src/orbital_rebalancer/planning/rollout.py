@@ -15,7 +15,7 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
-from orbital_rebalancer.planning.leadership import needs_restoration
+from orbital_rebalancer.planning.leadership import MAX_SLOT_COUNT, needs_restoration
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
@@ -41,10 +41,12 @@ MAX_MOVING_STRIDE_S = 90.0
 """Routes follow the contacts only if they are solved this often."""
 
 MAX_STEP_COUNT = 128
+MAX_WORK = 160
 MAX_SATELLITE_STEP_COUNT = 60_000
 """Bounds on a roll-out's work. The rest of the job is extrapolated."""
-LONG_EPOCH_S = 100.0
-"""An epoch counts as one more step for each such time, since it searches more contacts."""
+STEP_SATELLITE_SECONDS = 20_000
+"""An epoch has one more step of work for each such product of its time and the satellites."""
+PATH_SEARCH_WORK = 20
 IDLE_STEP_WEIGHT = 0.25
 MAX_IDLE_STEP_COUNT = 2000
 """Steps for which the first round is awaited."""
@@ -74,7 +76,8 @@ class Rollout:
         """The steps so far, weighted by their typical CPU time."""
         self._step_count, self._stride_ratio = 0.0, 1.0
         count = planner.world.satellite_count
-        self._max_work, self._max_step_count = MAX_SATELLITE_STEP_COUNT / count, max_step_count
+        self._max_work = min(MAX_SATELLITE_STEP_COUNT / count, MAX_WORK)
+        self._max_step_count = max_step_count
         horizon_s = planner.scenario.training.horizon_s - snapshot.time_s
         self._estimate_s = min(self.decision.outcome.time_s, 3 * self.decision.ideal_s, horizon_s)
 
@@ -226,6 +229,9 @@ class Rollout:
             # No fault will make a path outdated, so it is followed to its end.
             path = replace(state.path, expiry_s=max(state.path.expiry_s, state.path.end_s))
             state.path = planner.strategy.renew_path(snapshot, replace(state, path=path))
+            if state.path.end_s != path.end_s:  # Its time is proportional to its slots.
+                slot_count = (state.path.end_s - snapshot.time_s) / (state.path.slot_s or math.inf)
+                self.work += PATH_SEARCH_WORK * max(slot_count, 0) / MAX_SLOT_COUNT
         stride_s, step = self._choose_stride(), None
         is_short = (
             is_led and state.is_training and max(2 * state.round_s, state.path.supply_s) < stride_s
@@ -270,7 +276,8 @@ class Rollout:
         self.progresses.append(progress / self.decision.remaining_progress)
         weight = (1.0 if schedule.recipe else IDLE_STEP_WEIGHT) + (len(schedule.transfers) > 0)
         self._step_count += min(weight, 1)
-        self.work += weight * (1 + (schedule.deadline_s - schedule.start_s) / LONG_EPOCH_S)
+        satellite_s = (schedule.deadline_s - schedule.start_s) * len(step.sample_totals)
+        self.work += weight * (1 + satellite_s / STEP_SATELLITE_SECONDS)
         times_s = [snapshot.time_s for snapshot in self.snapshots[-3:]]
         *_, earlier, later = 0.0, *np.diff(self.progresses[-3:]) / np.diff(times_s)
         is_steady = abs(later - earlier) < STEADY_TOLERANCE * later and not len(schedule.transfers)

@@ -98,7 +98,8 @@ class Candidate:
                 # So far from the target, the classes say more than the predicted rounds.
                 share *= 1e-30 ** self.rollout.measure_absent_share()
             remaining_s = MISS_RATIO * max(horizon_s - self.start_s, 1e-9) / max(share, 1e-100)
-        remaining_s += self.pace.predict_delay(self.is_in_orbit, remaining_s)
+        training_s = min(self.rollout.predict_training_end() - self.start_s, remaining_s)
+        remaining_s += self.pace.predict_delay(self.is_in_orbit, training_s)
         cost = math.log(remaining_s) + self.margin + self.overspending_cost
         if self.proposal.has_move:
             energy_ratio = self.rollout.sum_transfer_energy() / max(self.training_wh, 1e-12)
@@ -260,13 +261,18 @@ class Selection:
         if self._planner.scenario.planner.policy != "planned":
             return False
         decision, best = required.proposal.decision, self._find_best()
-        ideal_s = decision.ideal_s * math.exp(TUNING.min_move_gain)
+        ideal_s, ratio = decision.ideal_s, math.exp(TUNING.min_move_gain)
         if best is None:
-            return ideal_s < decision.outcome.time_s
-        if required.is_priced:  # Part of the cost model's error applies to ideal data too.
-            error = (required.arrival_s - required.start_s) / decision.outcome.time_s
-            ideal_s *= min(error, USUAL_ESTIMATE_RATIO) if error > 1 else 1.0
-        return math.log(ideal_s) < best.cost - best.margin
+            return ratio * ideal_s < decision.outcome.time_s
+        if any(_is_far_behind(item, required, best) for item in self.candidates):
+            return False
+        if required.is_priced and max(required.arrival_s, decision.outcome.time_s) < math.inf:
+            # Data explains the gain that the cost model sees, and perhaps a delay that it misses.
+            training_s = required.rollout.predict_training_end() - required.start_s
+            gain_s = max(training_s - USUAL_ESTIMATE_RATIO * decision.outcome.time_s, 0)
+            gain_s += decision.outcome.time_s - ideal_s
+            ideal_s = max(required.arrival_s - required.start_s - gain_s, ideal_s)
+        return ratio * ideal_s < best.arrival_s - best.start_s
 
     def _price_candidates(self) -> None:
         """Roll each candidate out until it has finished, or the best one has.
@@ -293,7 +299,9 @@ class Selection:
     def _has_work_left(self) -> bool:
         """Return whether a further move may be rolled out. The first always is."""
         work = sum(item.rollout.work for item in self.candidates if item.proposal.has_move)
-        return work * self._planner.world.satellite_count < MAX_MOVE_WORK
+        return work < min(
+            MAX_MOVE_WORK / self._planner.world.satellite_count, 2 * self._max_step_count
+        )
 
     def _find_best(self) -> Candidate | None:
         """Return the priced candidate with the least cost. The first proposal wins a tie."""
@@ -309,6 +317,15 @@ class Selection:
             for item in self.required
             if item.is_priced and item.is_in_orbit == candidate.is_in_orbit
         )
+
+
+def _is_far_behind(floors: Candidate, required: Candidate, best: Candidate) -> bool:
+    """Return whether the best floors for the leader of required have lost by far."""
+    if not (floors.rollout.steps and floors.proposal.has_move and best.arrival_s < math.inf):
+        return False
+    limit_s = best.start_s + USUAL_ESTIMATE_RATIO * (best.arrival_s - best.start_s)
+    is_sibling = floors.proposal.path == required.proposal.path
+    return is_sibling and floors.rollout.predict_training_end() > limit_s
 
 
 def _restrict_move(candidate: Candidate) -> Proposal:
