@@ -147,7 +147,10 @@ def build_options(settings):
 
 
 def write_faults(path, rows):
-    path.write_text("\n".join(["time_s,kind,target,duration_s", *rows, ""]))
+    has_factors = any(row.count(",") > 3 for row in rows)
+    path.write_text(
+        "\n".join(["time_s,kind,target,duration_s" + ",factor" * has_factors, *rows, ""])
+    )
     return {"faults.schedule": path}
 
 

@@ -48,6 +48,18 @@ DISK_FAULTS = [
     "170,stale_live_disk,sat6;sat7,50",
     "210,corrupt_disk,sat8,",
 ]
+WORLD_FAULTS = [
+    "10,low_income,sat1;sat7,150,0",
+    "20,slow_processor,sat0;sat2;sat3,100,0.6",
+    "30,bit_flip,sat4;sat5,,",
+    "60,slow_link,sat3,100,0.3",
+]
+WEAK_BATTERIES = {
+    "energy.initial_wh": 49,
+    "energy.idle_w": 30,
+    "energy.eclipse_factor": 1,
+    "energy.allowance_wh_per_orbit": 1000,
+}
 SMALL_STEPS = ORBIT_SETTINGS | {
     "planner.policy": "none",
     "training.algorithm": "shampoo",
@@ -70,6 +82,13 @@ CASES = {
     "batched_steps_with_faults": (
         SMALL_STEPS | {"training.samples_per_round": 3, "faults.random_per_epoch": 1},
         [],
+    ),
+    "true_world": (WEAK_BATTERIES | {"training.horizon_s": 300}, WORLD_FAULTS),
+    "orbit_true_world": (
+        SMALL_STEPS
+        | WEAK_BATTERIES
+        | {"training.samples_per_round": 3, "faults.bit_flip_share": 0.5},
+        WORLD_FAULTS,
     ),
     "factors": (SMALL_STEPS | {"training.algorithm": "kfac", "training.samples_per_round": 2}, []),
     "custom_algorithm": (
@@ -95,6 +114,7 @@ KILL_CASES = {
     "disk_faults": (NO_ARCHIVE, DISK_FAULTS, 90),
     "random_faults": (RANDOM_FAULTS, [], 90),
     "orbit": (ORBIT_SETTINGS | {"training.horizon_s": 200}, ORBIT_FAULTS, 250),
+    "true_world": (WEAK_BATTERIES | BURSTS, WORLD_FAULTS, 90),
 }
 """By name, the settings, the rows of the fault schedule, and the deliveries between two kills."""
 KILL_COUNT = 2
@@ -135,6 +155,8 @@ def test_engines_give_the_same_summary(start_engine, tmp_path, case):
         assert summary["round_count"] > 0 == summary["unscheduled_fault_count"]
     assert select_results(summaries[0]) == select_results(summaries[1])
     assert summary["fault_count"] >= len(fault_rows) + (case == "random_faults" or "bursts" in case)
+    assert (summary["corrupted_update_count"] > 0) == ("true_world" in case)
+    assert (summary["min_reserve_margin_wh"] < 1e-6) == ("true_world" in case)
     assert ("energy_budget_wh" in summary["reason"]) == (case == "budget")
     tables = [(tmp_path / engine / "transfers.csv").read_text() for engine in ENGINES]
     assert tables[0] == tables[1]

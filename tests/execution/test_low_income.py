@@ -5,12 +5,14 @@ import math
 import numpy as np
 import pytest
 from checker.recording import get_codes
+from long_transfers import build_chain_settings
 from orbit_support import build_mesh_job
 from world_support import build_rate_fault, record_job
 
 from orbital_rebalancer.constellation.true_battery import TrueBattery
 from orbital_rebalancer.constellation.true_rates import FactorProfile
-from orbital_rebalancer.records.history import Debited, Trained
+from orbital_rebalancer.records.history import Debited, Sent, Trained
+from orbital_rebalancer.simulation.jobs import build_custom_job
 
 SATELLITE = 1
 WEAK_BATTERY = {
@@ -81,3 +83,17 @@ def test_shut_down_satellite_draws_no_idle_load(tmp_path):
     assert battery.debit_loads(48.3, 0, 1000, [], [])[0] == 48
     gain_wh = (120 * 3600 / 5730 - 20) * 10 / 3600
     assert battery.debit_loads(48.3, 0, 1010, [], [])[0] == pytest.approx(48 + gain_wh)
+
+
+def test_reserved_hop_pauses_during_a_shutdown(tmp_path):
+    """The satellite is out of reach then, and executes its last plan alone."""
+    battery = {"energy.battery_wh": 49, "energy.initial_wh": 49, "energy.idle_w": 150}
+    settings = {"training.horizon_s": 70, "training.aggregator": "ground"} | battery
+    job = build_custom_job(build_chain_settings(tmp_path, has_outage=True) | settings)
+    run = record_job(job, [build_rate_fault("low_income", (SATELLITE,), 9, 28.8, 0.0)])
+    assert run.check().violations == []
+    ends_s = [
+        e.end_s for e in run.events if type(e) is Sent and e.source == SATELLITE and e.plan_age
+    ]
+    counts, _ = np.histogram(ends_s, [12, 24, 26, 29, 40])
+    assert counts[0] > 0 == counts[2] < counts[3]

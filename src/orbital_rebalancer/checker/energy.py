@@ -78,17 +78,6 @@ def _check_coverage(debits: FloatArray, actions: FloatArray) -> Iterator[_Violat
         yield "uncharged-energy", times_s[index + 1], phrase
 
 
-def _check_shutdowns(
-    actions: FloatArray, times_s: FloatArray, shed_wh: FloatArray
-) -> Iterator[_Violation]:
-    """shed_wh is the energy that the satellite lacked up to each of times_s."""
-    if shed_wh[-1] and len(actions):
-        missing_wh = np.diff(np.interp(actions[:, :2], times_s, shed_wh))[:, 0]
-        if missing_wh[index := missing_wh.argmax()] > ENERGY_TOLERANCE_WH:
-            phrase = f"acts although its true income leaves it {missing_wh[index]:g} Wh short"
-            yield "below-reserve", actions[index, 1], phrase
-
-
 def _check_claims(claims: FloatArray, actual_wh: FloatArray) -> Iterator[_Violation]:
     """claims holds (time_s, level_wh) rows."""
     is_refunded = ~(claims[:, 1] <= actual_wh + ENERGY_TOLERANCE_WH)
@@ -158,10 +147,7 @@ class EnergyCheck:
         return kept_steps
 
     def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
-        """Return each satellite's actions as (start_s, end_s, power_w, is_certain) rows.
-
-        A planned reception is not certain: nothing records whether the radio was on.
-        """
+        """Return each satellite's actions as (start_s, end_s, power_w, is_computation) rows."""
         world, traffic, hops = self._world, self._traffic, self._traffic.hops
 
         def select_rows(nodes: RecordArray) -> IntArray:
@@ -181,8 +167,8 @@ class EnergyCheck:
         used = np.concatenate((sent, received))
         starts_s = np.concatenate((traffic.used_start_s[used], trainings["start_s"]))
         ends_s = np.concatenate((traffic.used_end_s[used], trainings["end_s"]))
-        is_certain = np.repeat([1, 0, 1], list(map(len, actors)))
-        rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w), is_certain))
+        is_computation = np.repeat([0, 0, 1], list(map(len, actors)))
+        rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w), is_computation))
         return _group_rows(np.concatenate(actors) - satellites.start, rows, len(satellites))
 
     def check_receivers(self, handoffs: list[Handoff], findings: Findings) -> None:
@@ -249,7 +235,7 @@ class EnergyCheck:
         bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
         parcel_loads = self._parcel_loads[satellite]
-        certain = np.concatenate((actions[actions[:, 3] > 0, :3], parcel_loads))
+        intervals_s = np.concatenate((actions[actions[:, 3] > 0, :2], parcel_loads[:, :2]))
         actions = np.concatenate((actions[:, :3], parcel_loads))
         queries_s = np.concatenate((self._logged_times_s, claims[:, 0], [mission_time_s]))
         end_s = max(debits[:, 1].max(initial=self._end_s), queries_s.max())
@@ -261,7 +247,7 @@ class EnergyCheck:
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
             self._check_reserve(satellite, times_s, levels_wh),
-            _check_shutdowns(certain, times_s, shed_wh),
+            self._check_shutdowns(satellite, intervals_s, times_s, shed_wh),
             _check_claims(claims, levels_wh[times_s.searchsorted(claims[:, 0])]),
             self._check_logged_levels(satellite, *forecast[:2]),
         ):
@@ -391,6 +377,22 @@ class EnergyCheck:
         ).cumsum()
         overflow_wh = np.maximum(uncapped_wh - world.battery_wh[satellite], 0)
         return times_s, uncapped_wh - np.maximum.accumulate(overflow_wh), net_w
+
+    def _check_shutdowns(
+        self, satellite: int, intervals_s: FloatArray, times_s: FloatArray, shed_wh: FloatArray
+    ) -> Iterator[_Violation]:
+        """No message, and none of intervals_s, may overlap a time in which shed_wh grows.
+
+        A planned reception may: nothing records whether the radio was on.
+        """
+        if not shed_wh[-1]:
+            return
+        sent = self._history.sent[self._history.sent["source"] == satellite]
+        intervals_s = np.vstack((intervals_s, np.column_stack((sent["start_s"], sent["end_s"]))))
+        missing_wh = np.diff(np.interp(intervals_s, times_s, shed_wh))[:, 0]
+        for index in np.flatnonzero(missing_wh > ENERGY_TOLERANCE_WH)[:1]:
+            phrase = f"acts although its true income leaves it {missing_wh[index]:g} Wh short"
+            yield "below-reserve", intervals_s[index, 1], phrase
 
     def _check_reserve(
         self, satellite: int, times_s: FloatArray, levels_wh: FloatArray

@@ -173,7 +173,7 @@ class SatelliteExecutor:
             self._environment.build_leader_config(),
             self.machine,
             PartStore(self._store.disk, self._store.record_damage, self._store.verify_disk),
-            self._admit_effect,
+            self._environment.admit_effect,
             self.execute_effect,
         )
         return self._role
