@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 from checker.recording import get_codes
+from msgspec.structs import replace
 from orbit_support import build_mesh_job
 from world_support import build_rate_fault, record_job
 
 from orbital_rebalancer.constellation.true_rates import FactorProfile, TrueRates
 from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.planning.scheduling.links import get_leader_links
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.local_round import limit_quotas
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import ParcelSent, Trained
@@ -135,3 +138,16 @@ def test_check_finds_a_rate_that_no_report_measured(tmp_path, rate):
     _, commit = run.find_commit(lambda commit: commit.measured_rates == ((1, 1, 0.5),))
     run.edit_record(commit, measured_rates=(rate,))
     assert "unreported-knowledge" in get_codes(run.check())
+
+
+@pytest.mark.parametrize(("factor", "expected"), [(0.5, 0.5), (0.01, 1)])
+def test_unseen_link_is_planned_like_the_slow_ones(tmp_path, factor, expected):
+    """No report of sat2 or sat3 has arrived, so nothing is known about their link."""
+    job = build_mesh_job(tmp_path)
+    snapshot = CommittedState.from_genesis(job.build_leader_config(0).genesis).build_snapshot()
+    snapshot = replace(snapshot, time_s=50, slow_rates=((0, 1, factor),), unconfirmed=(2, 3))
+    links = get_leader_links(job.world, snapshot, 50, 60)
+    factors = dict(
+        zip(zip(links.source, links.target, strict=True), links.rate_bps / 1e9, strict=True)
+    )
+    assert [factors[pair] for pair in [(1, 0), (0, 2), (2, 3), (4, 2)]] == [factor, 1, expected, 1]

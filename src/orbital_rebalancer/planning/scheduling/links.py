@@ -23,6 +23,13 @@ PACE_QUANTILE = 0.25
 SLOW_LINK_RATIO = 4.0
 """A typical rate does not describe the links that are over this many times as fast."""
 
+UNSEEN_QUANTILE = 0.01
+"""Of the measured factors. An unmeasured crosslink is planned with it."""
+MIN_ASSUMED_FACTOR = 0.2
+"""Allowing for a lower factor would cost more than a lost round."""
+MEASUREMENT_AGE_S = 2.0
+"""Reports leave about this long before their commit."""
+
 
 class Links(NamedTuple):
     """Rows of the contact plan as parallel arrays."""
@@ -122,12 +129,30 @@ def get_first_uplink_rates(world: World) -> FloatArray:
     return rates_bps
 
 
+def _discount_unmeasured_links(links: Links, snapshot: PlannerInput) -> None:
+    """If slow crosslinks are common, assume that one which no report has seen is slow too.
+
+    A hop that is planned too fast loses its whole subtree (journal/true-rates.md).
+    """
+    factors, count = _find_factors(links, snapshot.slow_rates), len(snapshot.silent)
+    is_silent = np.append(snapshot.silent, True)
+    is_silent[list(snapshot.unconfirmed)] = True
+    is_unseen = is_silent[links.source.clip(max=count)] & is_silent[links.target.clip(max=count)]
+    is_unseen |= links.start_s > snapshot.time_s - MEASUREMENT_AGE_S
+    is_crosslink = links.is_crosslink(count)
+    if len(seen := factors[is_crosslink & ~is_unseen & (factors >= MIN_ASSUMED_FACTOR)]):
+        assumed = np.quantile(seen, UNSEEN_QUANTILE, method="higher")
+        links.rate_bps[is_crosslink & is_unseen & (factors == 1)] *= assumed
+
+
 def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> Links:
     """Return the links in [start_s, end_s] that an epoch led by snapshot.leader may use.
 
     A leading satellite replaces the ground links with a loopback to node satellite_count.
     """
     links = get_links(world, start_s, end_s, snapshot.failed_links, snapshot.slow_rates)
+    if snapshot.slow_rates:
+        _discount_unmeasured_links(links, snapshot)
     if snapshot.leader is None:
         return links
     ends = np.array([world.satellite_count, snapshot.leader])

@@ -1,0 +1,51 @@
+# Rates and incomes that differ from the plan
+
+## Problem
+
+The planner knew every rate exactly, and P4 was verified against the same income that the planner used. A weak panel could have spent the
+reserve while `check` passed.
+
+## The faults are static
+
+`slow_link`, `slow_processor` and `low_income` are rows with named targets, which every process has from the start. Arming them at the
+boundaries, like the other kinds, would allow random faults and roles. It was rejected: another fork may already have debited the interval in
+which such a fault is drawn, and its account would then be too high. A satellite that sleeps for hours also needs faults that ended long ago.
+
+## Low income
+
+| Option | Why not |
+|---|---|
+| Admit a plan only if the battery covers it with no income at all | It changes every energy-limited run without faults. |
+| Let admission see the true income of the whole plan | The satellite would know the future. |
+| Shut down at the reserve, and restart at a higher level | An account is only a lower bound: it adopts the leader's lower estimate, and a lost gauge resets it. With hysteresis, a lower level can restart sooner than the true one, so the bound no longer holds. |
+| **Hold the level at the reserve, and stop the rest of the plan** | Chosen. The rule is monotonic, so a lower bound stays one. |
+
+A satellite admits by its level and the income that it has at that moment. The harness then computes when the true income brings it to the
+reserve, and suppresses its effects from there. The debit is not refunded. A standby's step and a parcel have no such stop, so they are
+refused if the true income would not cover them. For a step, that looks ahead by the step's duration.
+
+The checker needs no record of a shutdown. It integrates the true income and all debits, and wherever the level would pass the reserve, no message,
+training or step may overlap. Before a satellite's first `low_income` fault the old rule applies unchanged.
+
+Two mistakes came up in random scenarios:
+
+- The checker first used each hop's first and last time. One in 200 jobs with long transfers had a reserved hop that paused during a shutdown and
+  continued, which was reported wrongly. It now tests each message.
+- A shutdown first also blocked the saves of the satellite's role. It lives only in memory, so a restart of the job could have changed those. The
+  debit already refuses whatever costs energy.
+
+## Slow processors
+
+Sending only the finished samples is not enough. Most rounds have one sample a satellite, so a fleet that is throttled by 1% would never
+finish one. Reports therefore name the processor's speed, and the next plan allows for it. A factor below 0.01 is not planned for,
+so that rounds stay short enough to notice the recovery.
+
+## Slow links
+
+A parcel is simply late. A planned hop is not stretched: cut-through would shift every hop of its subtree, their debits, the tiles that
+share those links, and the deadline. It times out instead, the reports name the link's rate, and the next attempt is planned with that.
+
+That alone left `ocean` 1.25 times slower when a tenth of the links and processors ran at half speed (seed 0, before sums were repaired). The known
+slow links were harmless. But contacts open all the time, and a new slow one cut off its subtree before any report had named it: rounds had 447 samples on average,
+against 605. The planner now assumes that a crosslink which no report has seen is as slow as the slowest 1% of the others. Trees then avoid it for
+one round, or allow for it. Rounds had 558 samples, and the slowdown was 1.16. With fewer than 1% of slow links, nothing changes.
