@@ -18,7 +18,8 @@ from orbital_rebalancer.training.round import build_broadcast
 from orbital_rebalancer.training.server_state import initialize_state
 from orbital_rebalancer.training.step_batch import start_in_batches
 
-MODELS = [("patch_cnn", Stage.WHOLE), ("patch_cnn", Stage.TIED), ("mlp", Stage.WHOLE)]
+MODELS = [("mlp", Stage.WHOLE), ("patch_cnn", Stage.WHOLE), ("patch_cnn", Stage.TIED)]
+CROPPED_MODELS = [("patch_cnn", Stage.SMALL_CROP), ("patch_cnn", Stage.LARGE_CROP)]
 SHAPES = [(16, 3, 10), (8, 2, 3), (4, 1, 2), (12, 13, 45)]
 """The tile size, the band count and the class count."""
 SAMPLE_COUNTS = [1] * 37 + [2] * 9 + [3] * 5 + [4] * 4 + [7] * 5 + [16, 16, 40, 1, 300]
@@ -86,7 +87,7 @@ def test_members_have_the_gradients_of_separate_passes(name, stage, shape):
                 assert (loss, errors.tobytes()) == (model.loss, model.errors.tobytes())
 
 
-@pytest.mark.parametrize(("name", "stage"), MODELS)
+@pytest.mark.parametrize(("name", "stage"), MODELS + CROPPED_MODELS)
 def test_batched_steps_of_two_broadcasts_equal_separate_steps(name, stage, monkeypatch):
     model, recipe = build_network(name, *SHAPES[0]), build_gradient_recipe(stage, update_bits=24)
     steps = build_steps(model, recipe, SAMPLE_COUNTS) + build_steps(model, recipe, [1] * 9, seed=1)
