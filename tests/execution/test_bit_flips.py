@@ -5,10 +5,12 @@ import pytest
 from orbit_support import build_mesh_job
 from world_support import record_job
 
+from orbital_rebalancer import Algorithm
 from orbital_rebalancer.records.history import Trained, UpdateCorrupted
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.training import client_round
+from orbital_rebalancer.training.algorithms.fedavg import LocalSgd
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.corruption import MAX_DOMINANCE, flip_bit, remove_outlier
 
@@ -73,3 +75,23 @@ def test_named_algorithm_survives_the_worst_bit_in_every_update(tmp_path, monkey
     events = list_events(run, UpdateCorrupted)
     assert len(events) == len(list_events(run, Trained)) > 8
     assert any(event.is_repaired for event in events)
+
+
+class SpikingSgd(LocalSgd):
+    """Its own arithmetic has the error, so no checksum of its result could find it."""
+
+    def train(self, task):
+        change = np.array(super().train(task))
+        change[np.abs(change).argmax()] *= 2.0**16
+        return change
+
+
+spiking = Algorithm(SpikingSgd, ALGORITHMS["fedavgm"].server)
+
+
+def test_error_inside_a_custom_algorithm_is_repaired(tmp_path):
+    settings = {"training.algorithm": f"{__name__}:spiking", "training.horizon_s": 60}
+    run = record_job(build_mesh_job(tmp_path, **settings))
+    assert run.find_record(Finish).status == "horizon"
+    repairs = [event.is_repaired for event in list_events(run, UpdateCorrupted)]
+    assert repairs == [True] * len(list_events(run, Trained)) != []

@@ -66,9 +66,11 @@ def test_update_equals_the_local_one(failure):
             state = initialize_state(trainer.initialize(seed))
             broadcast = build_broadcast(model.layout, state, recipe, np.array([[3, 3, 3]]))
             arguments = model, recipe, broadcast, TILES[:9], LABELS[:9]
-            expected = compute_update(*arguments, np.random.default_rng(7), client_state)
+            flip_seed = 30 if seed else None  # the highest bit of the first exponent
+            expected = compute_update(*arguments, np.random.default_rng(7), client_state, flip_seed)
+            assert expected.is_repaired == bool(seed)
             result = workers.compute_update(
-                compute_locally, *arguments, np.random.default_rng(7), client_state
+                compute_locally, *arguments, np.random.default_rng(7), client_state, flip_seed
             )
             np.testing.assert_equal(result[1:], expected[1:])
             assert np.array_equal(result.update.packed, expected.update.packed)
