@@ -27,7 +27,7 @@ def run_to_target(directory, faults, read_clock_s=lambda: 0.0, **settings):
         "planner.policy": "none",
         "training.aggregator": "ground",
         "training.horizon_s": HORIZON_S,
-        "faults.random_per_epoch": 1e-12,  # a scenario with faults polls after its target
+        "faults.random_per_epoch": 1e-12,  # a scenario with disk faults polls after its target
     }
     job = build_mesh_job(directory, **defaults | settings)
     is_led_by_ground = job.scenario.training.aggregator == "ground"
@@ -77,6 +77,30 @@ def test_polling_of_a_satellite_that_never_returns_backs_off_until_the_horizon(t
     cluster = run_to_target(tmp_path, [build_fault("crash", (1,), 5, 10 * HORIZON_S)])
     assert cluster.leader.committed.time_s == pytest.approx(HORIZON_S)
     assert cluster.leader.committed.epoch < 50
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_job_whose_faults_damage_no_disk_ends_at_its_target(tmp_path, has_archive):
+    settings = {"faults.random_kinds": ["crash", "partition"], "ground.archive": has_archive}
+    settings["planner.policy"] = "orbital_rebalancer.simulation.jobs:ShuttlePolicy"
+    cluster = run_to_target(tmp_path, [build_fault("crash", (1,), 12, 10 * HORIZON_S)], **settings)
+    assert cluster.leader.committed.silent[1]
+    assert not any(plan.schedule.is_restoration for plan in list_records(cluster, Plan))
+
+
+def test_later_crashes_of_satellites_without_a_second_copy_are_not_awaited(tmp_path):
+    """sat3 owns the only tiles with a second copy. The others take turns to be down."""
+    settings = {"planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy"}
+    settings["ground.archive"] = False
+    plans = list_records(run_to_target(tmp_path, [], **settings), Plan)
+    time_s = next(plan.schedule for plan in plans if len(plan.shipments)).deadline_s
+    faults = [build_fault("partition", (3,), time_s, 200)]
+    faults += [
+        build_fault("crash", (index % 2,), 100 + 300 * index, 600 + 300 * index)
+        for index in range(20)
+    ]
+    committed = run_to_target(tmp_path, faults, **settings).leader.committed
+    assert 200 < committed.time_s < 400
 
 
 def test_polling_ends_at_the_restoration_timeout(tmp_path):

@@ -34,7 +34,7 @@ from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
 from orbital_rebalancer.records.tiles import compute_class_offsets
-from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -103,6 +103,13 @@ class Job:
     @cached_property
     def has_faults(self) -> bool:
         return bool(self.faults) or self.scenario.faults.has_seeded_faults
+
+    @cached_property
+    def has_disk_faults(self) -> bool:
+        settings, kinds = self.scenario.faults, {fault.kind for fault in self.faults}
+        if settings.random_per_epoch or settings.random_per_hour:
+            kinds.update(settings.random_kinds)
+        return not kinds.isdisjoint(DAMAGING_FAULT_KINDS)
 
     @cached_property
     def true_world(self) -> TrueWorld:
@@ -250,4 +257,5 @@ class Job:
             read_contact=self.world.contacts.get_row,
             get_link_factors=self.true_world.rates.get_link,
             downlink_end_s=find_ground_end_s(self.world, is_uplink=False),
+            has_disk_faults=self.has_disk_faults,
         )

@@ -44,7 +44,7 @@ class GroundLog:
         self._config, self._term = config, term
         self._resolver = ChainResolver()
         self.committed = CommittedState.from_genesis(config.genesis)
-        self.stopping = StoppingRule(config.scenario, self.committed)
+        self.stopping = StoppingRule(config.scenario, self.committed, config.has_disk_faults)
         self.server = VersionStore(config.model, config.evaluate)
         self.journal = ServiceJournal()
         budget_wh = config.scenario.training.energy_budget_wh
@@ -76,6 +76,8 @@ class GroundLog:
         if isinstance(entry.record, Fact):
             self.facts.append(entry.record)
             self._faults.add_fact(entry.record)
+            if self._faults.unscheduled:
+                self.stopping.note_unscheduled_fault()
         if isinstance(entry.record, Limits):
             self.suspended_finish = None
         self.journal.add_entry(entry, payload)

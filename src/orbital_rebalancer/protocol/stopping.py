@@ -36,14 +36,26 @@ def _format_unrestored_reason(missing_count: int, cause: str) -> str:
     return f"target reached, but {missing_count} tiles are not restored: {cause}"
 
 
+def _find_replaceable(committed: CommittedState) -> BoolArray:
+    """Return the owners of tiles of which the archive or another satellite has a copy."""
+    owners = find_new_owners(committed.ownership, committed.retained)
+    owners[committed.ledger.transfers.rows["source"]] = True
+    return owners | committed.has_archive
+
+
 class StoppingRule:
     """Follows the commits. Only the restoration depends on the wall clock and the hosts."""
 
-    def __init__(self, scenario: Scenario, committed: CommittedState) -> None:
+    def __init__(
+        self, scenario: Scenario, committed: CommittedState, has_disk_faults: bool = False
+    ) -> None:
+        """has_disk_faults is whether a scheduled or random fault of scenario can destroy tiles."""
         self._scenario, self._settings, self._committed = scenario, scenario.training, committed
         self.target_epoch: int | None = None
         """The epoch that reached the target within the horizon. Later ones only restore tiles."""
-        self._has_failures = scenario.faults.has_faults
+        self._may_have_losses, self._has_silence = has_disk_faults, False
+        self._has_unscheduled_faults = not scenario.faults.has_faults
+        """Whether silence may have a cause outside the scenario, which can also replace a disk."""
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         """The satellites that may have lost tiles which the job can still restore or return."""
         self._provisional_losses: dict[int, tuple[int, Ranges]] = {}
@@ -83,6 +95,14 @@ class StoppingRule:
     def awaits_satellites(self) -> bool:
         """Whether the job needs a further report, or a restoration, before it finishes."""
         return bool(self._find_awaited_satellites())
+
+    @property
+    def _needs_reports(self) -> bool:
+        """Whether a satellite may have lost tiles without reporting it."""
+        return self._may_have_losses or (self._has_silence and self._has_unscheduled_faults)
+
+    def note_unscheduled_fault(self) -> None:
+        self._has_unscheduled_faults = True
 
     def build_restoration_snapshot(self, committed: CommittedState) -> PlannerInput:
         """Return the snapshot of committed for an epoch that only polls and restores."""
@@ -129,7 +149,8 @@ class StoppingRule:
             self._lost_copies |= {row for row in copies if commit.reported[row[2]]}
         self._update_awaited_reports(commit)
         self._committed, self._plateau = committed, None
-        self._has_failures |= bool(commit.silent.any() or len(commit.lost))
+        self._may_have_losses |= bool(len(commit.lost))
+        self._has_silence |= bool(commit.silent.any())
         if commit.get_round() is not None and not self.is_restoring:
             self._add_round(plan)
             if commit.model is not None:
@@ -137,8 +158,8 @@ class StoppingRule:
 
     def _update_awaited_reports(self, commit: Commit) -> None:
         previous, is_complete = self._committed, commit.find_complete_reports()
-        if self.is_restoring:  # a surplus epoch in orbit may still occupy such a satellite
-            self._unreported |= commit.silent & ~previous.silent
+        if self.is_restoring and self._needs_reports:  # its failure may have damaged its disk
+            self._unreported |= commit.silent & ~previous.silent & _find_replaceable(previous)
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete
         self._possibly_leased &= ~commit.reported | (commit.leader is not None)
@@ -170,12 +191,9 @@ class StoppingRule:
             self._plateau = self._find_plateau(margins[-1], model.loss or 0.0)
         elif committed.version_s <= self._settings.horizon_s:
             self.target_epoch = committed.epoch
-            if self._has_failures and committed.has_archive:
-                self.poll_satellites()
-            elif self._has_failures:  # only tiles with a second copy can be replaced
-                owners = find_new_owners(committed.ownership, committed.retained)
-                owners[committed.ledger.transfers.rows["source"]] = True
-                self._unreported |= owners & ~reported
+            if self._needs_reports:
+                is_current = reported & (not committed.has_archive)
+                self._unreported |= _find_replaceable(committed) & ~is_current
 
     def add_provisional_commit(self, commit: Commit) -> None:
         """Await the satellites with losses in commit, which may never reach the committed chain."""
