@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from orbital_rebalancer import load_scenario
+from orbital_rebalancer.constellation import world as world_module
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.planning import redistribution
 from orbital_rebalancer.planning.bundle_routing import route_bundle
@@ -165,3 +167,37 @@ def test_fragments_fit_short_passes_beside_long_crosslinks(long_passes):
     passes = [(1, GROUND, start_s, start_s + 20) for start_s in range(100, 1000, 100)]
     world = build_world(*crosslinks, *passes, *long_passes)
     assert route_bundle(world, RouteRequest(0, GROUND, 0.0, 6000.0)).arrival_s == 415
+
+
+def test_failed_search_generates_no_contacts_far_beyond_the_horizon(monkeypatch):
+    settings = {"planes": 1, "satellites_per_plane": 4, "altitude_km": 4000}
+    overrides = {f"constellation.{key}": value for key, value in settings.items()}
+    overrides |= {"links.max_range_km": 26000, "training.horizon_s": 300}
+    overrides |= {"ground.stations": [[0, 0]]}
+    world = world_module.build_world(load_scenario(overrides=overrides))
+    assert route_bundle(world, RouteRequest(0, 2, 0.0, 1.0)).routes
+    get_overlapping = world.contacts.get_overlapping
+
+    def get_near_contacts(start_s, end_s):
+        assert end_s <= 300 + 2 * world.energy.period_s.max()
+        return get_overlapping(start_s, end_s)
+
+    monkeypatch.setattr(world.contacts, "get_overlapping", get_near_contacts)
+    assert not route_bundle(world, RouteRequest(0, 2, 0.0, 1.0, avoided_nodes=(1, 3))).routes
+
+
+def test_route_avoids_a_dead_link_until_it_is_expected_back():
+    settings = {"planes": 1, "satellites_per_plane": 4, "altitude_km": 4000}
+    overrides = {f"constellation.{key}": value for key, value in settings.items()}
+    world = world_module.build_world(
+        load_scenario(overrides=overrides | {"links.max_range_km": 16000})
+    )
+    hop_counts = [
+        len(
+            route_bundle(
+                world, RouteRequest(1, 0, ready_s, 1.0, dead_links=((0, 1, 50.0),))
+            ).routes[0]
+        )
+        for ready_s in (0.0, 60.0)
+    ]
+    assert hop_counts == [3, 1]

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
@@ -23,6 +23,8 @@ STATION_DELAY_RATIO = 10
 """So does a station with one avoided contact. Each further one multiplies its wait by this."""
 FIRST_WINDOW_S = 60.0
 MAX_WINDOW_S = 2 * 86400.0
+DETOUR_ORBIT_COUNT = 2
+"""A search around avoided nodes may never find a route, and so generates only this many orbits."""
 
 Route = list[tuple[int, float]]
 """(contact, end of the transmission) of each hop."""
@@ -138,7 +140,9 @@ def find_route(
     avoided_stations: Sequence[int] = (),
 ) -> Route:
     """Search growing windows, since distant contacts are slow to generate."""
-    window_s = FIRST_WINDOW_S
+    window_s, limit_s = FIRST_WINDOW_S, math.inf
+    if request.avoided_nodes and world.contacts.is_computed:
+        limit_s = DETOUR_ORBIT_COUNT * float(world.energy.period_s.max())
     while True:
         end_s = request.ready_s + window_s
         indices = world.contacts.get_overlapping(request.ready_s, end_s)
@@ -148,10 +152,24 @@ def find_route(
                 ~np.isin(np.maximum(rows["source"], rows["target"]), avoided_stations)
             ]
         route = _search_contacts(world, request, bits, free_s, indices)
-        is_last = end_s >= world.contacts.end_s or window_s >= max_window_s
+        is_last = end_s >= world.contacts.end_s or window_s >= min(max_window_s, limit_s)
         if is_last or (route and route[-1][1] <= end_s):
             return route
-        window_s *= 3
+        window_s = min(3 * window_s, limit_s)
+
+
+def _delay_dead_links(
+    starts_s: FloatArray,
+    rows: RecordArray,
+    dead_links: Sequence[tuple[int, int, float]],
+    node_count: int,
+) -> None:
+    """Raise starts_s for the CONTACT rows of dead_links."""
+    firsts, seconds, ends_s = map(np.array, zip(*dead_links, strict=True))
+    dead_keys, ends = firsts * node_count + seconds, np.sort([rows["source"], rows["target"]], 0)
+    keys = ends[0].astype(np.int64) * node_count + ends[1]
+    positions = dead_keys.searchsorted(keys).clip(max=len(dead_keys) - 1)
+    np.maximum(starts_s, ends_s[positions], out=starts_s, where=dead_keys[positions] == keys)
 
 
 def _search_contacts(
@@ -172,6 +190,8 @@ def _search_contacts(
             starts_s[is_drained] = np.maximum(starts_s[is_drained], request.ready_s + RECHARGE_S)
     is_suspect = np.isin(targets, request.suspects) & (targets != request.destination)
     starts_s[is_suspect] = np.maximum(starts_s[is_suspect], request.ready_s + SUSPECT_DELAY_S)
+    if request.dead_links:
+        _delay_dead_links(starts_s, rows, request.dead_links, len(world.node_names))
     is_usable = ~np.isin(targets, request.avoided_nodes)
     is_usable &= ~np.isin(indices, request.avoided_contacts)
     is_usable &= (targets != ground) | (request.destination == ground)

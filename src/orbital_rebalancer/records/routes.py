@@ -20,6 +20,8 @@ class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     spare_wh: FloatArray | None = None
     """What the sender believes that each satellite can spend now."""
     suspects: tuple[int, ...] = ()
+    dead_links: tuple[tuple[int, int, float], ...] = ()
+    """Sorted (lower node, higher node, time until which the link is expected to stay dead)."""
 
 
 class Routing(msgspec.Struct, frozen=True, tag=True):

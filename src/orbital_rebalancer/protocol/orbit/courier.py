@@ -97,7 +97,7 @@ class Courier:
     def build_request(
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
     ) -> RouteRequest:
-        """state tells which relays are suspects or drained."""
+        """state tells which relays are suspects or drained, and which links have no carrier."""
         tensor_byte_count = len(bundle.tensors)
         bits = self.count_bits(len(_encode_fields(bundle)) + tensor_byte_count, tensor_byte_count)
         free_s = self.mailbox.free_s if bundle.tensors else {}
@@ -109,7 +109,8 @@ class Courier:
         spare_wh = state.levels_wh - self._energy.get_floors(state.time_s)
         suspects = tuple(state.suspects.nonzero()[0].tolist())
         is_checkpoint = destination == self._ground and bundle.tensors
-        return replace(request, spare_wh=spare_wh if is_checkpoint else None, suspects=suspects)
+        request = replace(request, suspects=suspects, dead_links=state.dead_links)
+        return replace(request, spare_wh=spare_wh if is_checkpoint else None)
 
     def route_bundle(
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
