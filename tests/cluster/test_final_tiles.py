@@ -13,7 +13,8 @@ from orbital_rebalancer.report.run_data import read_run
 
 
 def test_results_count_the_handoffs_of_the_epochs_after_the_target(start_run, tmp_path):
-    settings = write_faults(tmp_path / "faults.csv", ["2.5,crash,sat4,0"])
+    faults = ["2.5,crash,sat4,0", "9000,wipe_disk,sat4,0"]  # a job without disk faults would end
+    settings = write_faults(tmp_path / "faults.csv", faults)
     settings |= {"planner.policy": "full", "data.tile_bytes": 2e8, "training.target_accuracy": 0.2}
     summary = start_run(settings).wait()
     epochs = read_epochs(summary["directory"])
