@@ -310,7 +310,7 @@ def _collect_result(
             return replace(result, summary={"reason": f"to be repeated: {reason}"})
         is_new = not (result.directory / RESULT_FILE).exists()
         if is_new and (
-            cause := find_infeasibility(result.cell.scenario, result.directory, engine, error)
+            cause := find_infeasibility(result.cell.scenario, result.directory, error, engine)
         ):
             return _record_infeasible(result, cause)
         if result.directory.is_dir() and is_new:

@@ -50,7 +50,7 @@ def _validate_scenarios(
 
 
 def find_infeasibility(
-    scenario: Scenario, directory: Path, engine: Engine | None, error: Exception
+    scenario: Scenario, directory: Path, error: Exception, engine: Engine | None = None
 ) -> str | None:
     """Return the reason if a run ended with error because its own seed is infeasible.
 
