@@ -58,6 +58,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     silent_count: int = 0
     probe_bounds_s: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
     """Start and deadline of the last probe epoch."""
+    surveyed_count: int | msgspec.UnsetType = msgspec.UNSET
+    """After a survey, how many satellites were unconfirmed before it. The next needs fewer."""
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""

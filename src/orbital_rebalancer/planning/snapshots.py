@@ -99,6 +99,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
         levels_wh=trajectory.end_levels_wh,
         spent_wh=snapshot.spent_wh + compute_schedule_energy(energy, schedule),
         silent=snapshot.silent & ~has_reported,
+        unconfirmed=tuple(node for node in snapshot.unconfirmed if not has_reported[node]),
         planner_state=schedule.planner_state,
         has_trained=has_trained,
         standbys=schedule.standbys,

@@ -11,6 +11,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.broadcast import Broadcast, search_broadcast
+from orbital_rebalancer.planning.scheduling.confirmed_links import select_reliable_links
 from orbital_rebalancer.planning.scheduling.control_size import MessageSizes
 from orbital_rebalancer.planning.scheduling.links import (
     ROUNDING_MARGIN_S,
@@ -140,7 +141,7 @@ class ForestSearch:
 
     def _search_reduce(self, ready_s: FloatArray, is_bounded: BoolArray, end_s: float) -> Links:
         """Run the earliest-arrival search backwards in time, from end_s."""
-        links, is_ready = self.links, ready_s < end_s
+        links, is_ready = self._report_links, ready_s < end_s
         is_usable = self.may_join[links.source] & self._may_relay[links.target]
         links = links.select(is_usable & (links.start_s < end_s))
         links = links.delay_until(np.where(is_ready & ~is_bounded, -np.inf, ready_s)).reverse_time()
@@ -153,11 +154,14 @@ class ForestSearch:
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
         self.links = get_leader_links(self.world, self.snapshot, self.start_s, end_s)
+        self._plan_links, self._report_links = select_reliable_links(
+            self.links, self.snapshot, end_s
+        )
 
     def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
         """Return the broadcast to may_join[node]."""
         if (key := may_join.tobytes()) not in self._broadcasts:
-            links, end_s = self.links, self.start_s + self.max_wait_s
+            links, end_s = self._plan_links, self.start_s + self.max_wait_s
             is_usable = self._may_relay[links.source] & may_join[links.target]
             links = links.select(is_usable & (links.start_s < end_s))
             links = links._replace(end_s=np.minimum(links.end_s, end_s - links.light_s))

@@ -30,6 +30,8 @@ PROBE_TIME_SHARE = 0.1
 """Bounds a probe epoch's duration, relative to the rounds until the next one."""
 PROBE_INTERVAL_SHARE = 0.1
 """Between rounds, probe epochs are also this share of the mission time apart, up to MAX_WAIT_S."""
+SURVEY_COST_RATIO = 3.0
+"""A survey runs if the silent share exceeds its share of a round's time by this factor."""
 MAX_AVOIDED_RELAY_COUNT = 4
 PROBE_STREAM = 0x9B0BE
 """Separates the random stream of the avoided relays from the seed's other uses."""
@@ -69,6 +71,29 @@ def draft_probe_epoch(
             is_open = world.contacts.rows["start_s"][contacts] <= snapshot.time_s
             return draft if is_open.all() else None
     return None
+
+
+def draft_survey_epoch(
+    world: World, snapshot: PlannerInput, replaced: RoundDraft, end_s: float
+) -> RoundDraft | None:
+    """Return an epoch that asks the silent members of the round replaced for their dead links.
+
+    Return None unless that costs less time than the failures that it reveals would waste.
+    """
+    if not (snapshot.failed_links and snapshot.unconfirmed):
+        return None
+    members = replaced.forest.members
+    targets = np.zeros_like(snapshot.silent)
+    targets[np.intersect1d(members, snapshot.unconfirmed)] = True
+    round_s = replaced.forest.deadline_s - snapshot.time_s
+    max_duration_s = round_s * np.count_nonzero(targets) / len(members) / SURVEY_COST_RATIO
+    max_duration_s = min(max_duration_s, end_s - snapshot.time_s)
+    draft = _draft_probes(world, snapshot, targets, max_duration_s) if max_duration_s > 0 else None
+    if draft is None:
+        return None
+    reached_share = np.count_nonzero(draft.forest.trains) / len(members)
+    duration_s = draft.forest.deadline_s - snapshot.time_s
+    return draft if reached_share * round_s >= SURVEY_COST_RATIO * duration_s else None
 
 
 def _find_connected(world: World, snapshot: PlannerInput) -> BoolArray:
