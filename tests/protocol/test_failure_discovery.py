@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures, update_dead_links
+from orbital_rebalancer.records.arrays import HOP, NO_CARRIER, TRAINING, HopKind
 from orbital_rebalancer.records.facts import Faults
 from orbital_rebalancer.records.history import Sent, Trained
 from orbital_rebalancer.records.log import Commit, Plan
@@ -22,13 +22,15 @@ NO_FAILURES = KnownFailures(np.zeros(4, bool), np.zeros(4, bool), ())
 SATELLITE_COUNT = 9
 
 
-def build_schedule(plan_parents, reduce_parents):
+def build_schedule(plan_parents, reduce_parents, trainer_count=0):
     rows = [(HopKind.BROADCAST, parent, child) for child, parent in enumerate(plan_parents)]
     rows += [(HopKind.REDUCE, child, parent) for child, parent in enumerate(reduce_parents)]
     hops = np.zeros(len(rows), HOP)
     hops["kind"], hops["source"], hops["target"] = np.transpose(rows)
-    unused = dict.fromkeys(("training", "sample_counts", "eligible", "transfers"))
-    return Schedule(start_s=0, deadline_s=10, hops=hops, **unused)
+    unused = dict.fromkeys(("sample_counts", "eligible", "transfers"))
+    return Schedule(
+        start_s=0, deadline_s=10, hops=hops, training=np.zeros(trainer_count, TRAINING), **unused
+    )
 
 
 def describe_failures(known):
@@ -52,6 +54,27 @@ def test_only_satellites_that_may_have_failed_become_suspects(reduce_parents, mi
     known = infer_failures(NO_FAILURES, schedule, missed_hops)
     assert describe_failures(known) == expected
     assert describe_failures(infer_failures(known, schedule, [])) == ([], [], [])
+
+
+def test_link_without_a_carrier_is_blamed_until_its_satellite_stays_out_of_reach():
+    schedule = build_schedule(CHAIN, CHAIN, trainer_count=4)
+    missed_hops = [(HopKind.REDUCE, 2, 1), (NO_CARRIER, 2, 1)]
+    known = infer_failures(NO_FAILURES, schedule, missed_hops)
+    assert describe_failures(known) == ([2, 3], [], [])
+    detour = build_schedule([STATION, 0, 0, 2], [STATION, 0, 0, 2], trainer_count=4)
+    assert describe_failures(infer_failures(known, detour, missed_hops[1:])) == ([], [], [])
+    assert describe_failures(infer_failures(known, schedule, missed_hops)) == ([2, 3], [2], [])
+    without_both = build_schedule(CHAIN[:2], CHAIN[:2], trainer_count=2)
+    assert describe_failures(infer_failures(known, without_both, missed_hops[1:]))[1] == [2]
+
+
+def test_link_is_dead_until_a_report_omits_it_or_it_expires():
+    nobody, witness = np.zeros(4, bool), np.arange(4) == 1
+    dead_links = update_dead_links((), witness, [((NO_CARRIER, 2, 1),), None], 10.0)
+    assert dead_links == ((1, 2, 130.0),)
+    assert update_dead_links(dead_links, nobody, [()], 20.0) == dead_links
+    assert update_dead_links(dead_links, witness, [()], 20.0) == ()
+    assert update_dead_links(dead_links, nobody, [()], 130.0) == ()
 
 
 def run_with_faults(epoch_count, *faults):

@@ -153,10 +153,15 @@ class FailureCheck:
             is_unexplained &= ~(_find_links(dead_links, plan_parents) & is_unconfirmed)
             is_unexplained &= ~_find_links(dead_links, reduce_parents)
         is_new_suspect = _add_ancestors(is_unexplained, relays)
-        is_unreachable = np.isin(nodes, [hop[1] for hop in missed_hops if hop[0] == NO_CARRIER])
+        is_round = len(plan.schedule.training) > 0
+        is_unreachable = ~is_member & (self._silent | is_round)
+        is_unreachable |= is_missing & self._silent & is_round
+        is_unreachable &= np.isin(nodes, [hop[1] for hop in missed_hops if hop[0] == NO_CARRIER])
         is_unreachable &= nodes < self._log.satellite_count
-        is_unreachable &= ~is_member & (self._silent | bool(len(plan.schedule.training)))
-        is_new_suspect, is_member = is_new_suspect | is_unreachable, is_member | is_unreachable
+        self._silent, self._suspects = (
+            self._silent | is_unreachable,
+            self._suspects | is_unreachable,
+        )
         self._silent = (self._silent | is_member) & ~has_responded
         self._suspects = (self._suspects | is_new_suspect) & ~has_responded
         if self._expiries_s:

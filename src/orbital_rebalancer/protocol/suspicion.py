@@ -91,10 +91,12 @@ def infer_failures(
     silent, suspects = known.silent.copy(), known.suspects.copy()
     silent[list(reduce_parents)] = True
     silent[list(responders)] = suspects[list(responders)] = False
-    for kind, source, _ in missed_hops:
+    for source in {hop[1] for hop in missed_hops if hop[0] == NO_CARRIER and hop[1] < len(silent)}:
         # A round, and any plan for silent satellites, omits only those that no link reaches.
-        is_omitted = kind == NO_CARRIER and source < len(silent) and source not in plan_parents
-        if is_omitted and (silent[source] or len(schedule.training)):
+        # A round that needs such a satellite tries its dead link again instead.
+        was_silent, is_round = known.silent[source], len(schedule.training) > 0
+        is_omitted = source not in plan_parents and (was_silent or is_round)
+        if is_omitted or (source in missing and was_silent and is_round):
             silent[source] = suspects[source] = True
     dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
     new_links = [

@@ -86,7 +86,7 @@ def draft_survey_epoch(
     targets = np.zeros_like(snapshot.silent)
     targets[np.intersect1d(members, snapshot.unconfirmed)] = True
     round_s = replaced.forest.deadline_s - snapshot.time_s
-    max_duration_s = round_s * np.count_nonzero(targets) / len(members) / SURVEY_COST_RATIO
+    max_duration_s = round_s * int(targets.sum()) / len(members) / SURVEY_COST_RATIO
     max_duration_s = min(max_duration_s, end_s - snapshot.time_s)
     draft = _draft_probes(world, snapshot, targets, max_duration_s) if max_duration_s > 0 else None
     if draft is None:

@@ -3,11 +3,11 @@
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.forest import Forest
-from orbital_rebalancer.planning.scheduling.links import get_leader_links
+from orbital_rebalancer.planning.scheduling.links import Links, get_leader_links
 from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -18,7 +18,7 @@ def build_probe_hops(
     """Attach the suspects to the forest, and further suspects to those, within the deadline.
 
     Only suspects depend on a suspect. No satellite spends more than spare_wh on the probes. They
-    use failed links too, and the parent rotates, because the last one may be across a partition.
+    use failed links if they must. The parent rotates, since the last may be across a partition.
     """
     levels, station_count = [np.zeros(0, HOP)], len(world.node_names) - world.satellite_count
     if not snapshot.silent.any():
@@ -26,6 +26,7 @@ def build_probe_hops(
     is_silent = np.pad(snapshot.silent, (0, station_count))
     without_failures = msgspec.structs.replace(snapshot, failed_links=())
     links = get_leader_links(world, without_failures, snapshot.time_s, forest.deadline_s)
+    working_contacts = get_leader_links(world, snapshot, snapshot.time_s, forest.deadline_s).contact
     arrivals_s, departures_s = forest.arrivals_s.copy(), forest.departures_s.copy()
     plan_bits, report_bits = forest.sizes.plans.shared_bits, forest.sizes.reports.shared_bits
     while len(levels) == 1 or len(levels[-1]):
@@ -40,11 +41,13 @@ def build_probe_hops(
         down = down._replace(start_s=np.maximum(down.start_s, arrivals_s[down.source]))
         down_end_s = down.start_s + down.compute_durations(plan_bits) + down.light_s
         is_feasible = down_end_s <= np.minimum(down.end_s, latest_s[down.target])
+        is_feasible = _prefer_working(down, down.target, is_feasible, working_contacts)
         rows = _rotate_choices(down.target, is_feasible.nonzero()[0], snapshot.epoch)
         down, (ready_s, parents) = down.select(rows), np.full((2, len(is_silent)), np.inf)
         ready_s[down.target], parents[down.target] = down_end_s[rows], down.source
 
         is_feasible = up_start_s >= ready_s[up.source]
+        is_feasible = _prefer_working(up, up.source, is_feasible, working_contacts)
         returns_to_parent = is_feasible & (up.target == parents[up.source])
         is_feasible &= returns_to_parent | ~np.isin(up.source, up.source[returns_to_parent])
         rows = _rotate_choices(up.source, is_feasible.nonzero()[0], snapshot.epoch)
@@ -58,6 +61,14 @@ def build_probe_hops(
         is_silent[probed := down.target[is_kept]] = False
         arrivals_s[probed], departures_s[probed] = ready_s[probed], reports["start_s"][is_kept]
     return np.concatenate(levels)
+
+
+def _prefer_working(
+    links: Links, owners: IntArray, is_feasible: BoolArray, working_contacts: IntArray
+) -> BoolArray:
+    """Return is_feasible without the failed links of the owners that have another one."""
+    is_working = is_feasible & np.isin(links.contact, working_contacts)
+    return np.asarray(is_working | (is_feasible & ~np.isin(owners, owners[is_working])))
 
 
 def _rotate_choices(owners: IntArray, rows: IntArray, epoch: int) -> IntArray:
