@@ -5,7 +5,7 @@ from collections.abc import Container
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
@@ -66,6 +66,9 @@ class FailureCheck:
         self._log, self._traffic, self._routes, self._findings = log, traffic, routes, findings
         self._silent, self._suspects = np.zeros((2, traffic.node_count), bool)
         self._expiries_s: dict[tuple[int, ...], float] = {}
+        self._dead_links: dict[int, FloatArray] = {}
+        """By the id of a commit, (node, node, expiry) of the links without a carrier after it."""
+        self._has_dead_link = np.zeros(traffic.node_count, bool)
 
     def check_commits(self) -> None:
         leaders: dict[int, set[int | None]] = defaultdict(set)
@@ -100,6 +103,7 @@ class FailureCheck:
         is_revoked = np.isin(np.arange(len(self._silent)), parent.revoked_leaders)
         self._silent, self._suspects = self._silent | is_revoked, self._suspects | is_revoked
         self._expiries_s = _index_expiries(previous) if previous else {}
+        self._follow_dead_links(commit, previous)
         has_responded = np.zeros(count, bool)
         for plan, missed_hops in zip(plans, commit.missed_hops, strict=False):
             if missed_hops is not None:
@@ -117,6 +121,21 @@ class FailureCheck:
             if not is_implied:
                 message = f"epoch {commit.epoch}: {field} does not follow from the reports"
                 self._findings.add_violation("unreported-knowledge", message)
+
+    def _follow_dead_links(self, commit: Commit, previous: Commit | None) -> None:
+        """Note the ends of the dead links before commit, and the dead links after it."""
+        rows = self._dead_links.get(id(previous), np.empty((0, 3)))
+        ends = rows[:, :2].astype(np.int64)
+        self._has_dead_link = np.isin(np.arange(len(self._silent)), ends)
+        is_revived = np.isin(ends, commit.reported.nonzero()[0]).any(axis=1)
+        added = [
+            (*hop[1:], commit.time_s + LINK_AVOIDANCE_S)
+            for hops in commit.missed_hops
+            for hop in hops or ()
+            if hop[0] == NO_CARRIER
+        ]
+        if len(rows := np.vstack((rows[~is_revived & (rows[:, 2] > commit.time_s)], *added))):
+            self._dead_links[id(commit)] = rows
 
     def _check_reporters(self, commit: Commit, has_responded: BoolArray) -> None:
         """Receipts, losses and copies reach the leader only in their satellite's report."""
@@ -157,6 +176,7 @@ class FailureCheck:
         is_unreachable = ~is_member & (self._silent | is_round)
         is_unreachable |= is_missing & self._silent & is_round
         is_unreachable &= np.isin(nodes, [hop[1] for hop in missed_hops if hop[0] == NO_CARRIER])
+        is_unreachable |= self._has_dead_link & self._silent & ~is_member
         is_unreachable &= nodes < self._log.satellite_count
         self._silent, self._suspects = (
             self._silent | is_unreachable,

@@ -56,7 +56,9 @@ class EpochOutcome:
         self.outage_s = self._deferred_outage_s = 0.0
         """The coordinator outage that follows the last plan's deadline."""
         self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
-        self._failures = KnownFailures(committed.silent, committed.suspects, committed.failed_links)
+        self._failures = KnownFailures(
+            committed.silent, committed.suspects, committed.failed_links, committed.dead_links
+        )
 
     @property
     def deadline_s(self) -> float:

@@ -17,11 +17,12 @@ ExpiringLinks = tuple[tuple[int, int, float], ...]
 
 
 class KnownFailures(NamedTuple):
-    """The fields of Commit with the same names."""
+    """The fields of CommittedState with the same names."""
 
     silent: BoolArray
     suspects: BoolArray
     failed_links: ExpiringLinks
+    dead_links: ExpiringLinks = ()
 
 
 def _map_parents(hops: RecordArray, kind: HopKind) -> dict[int, int]:
@@ -98,6 +99,9 @@ def infer_failures(
         is_omitted = source not in plan_parents and (was_silent or is_round)
         if is_omitted or (source in missing and was_silent and is_round):
             silent[source] = suspects[source] = True
+    for node in {node for link in known.dead_links for node in link[:2]} - plan_parents.keys():
+        if node < len(silent) and silent[node]:  # The plan may omit the link's witness too.
+            suspects[node] = True
     dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
     new_links = [
         hop[1:]
@@ -122,4 +126,4 @@ def infer_failures(
     expiries_s = {link[:2]: link[2] for link in known.failed_links if link[:2] not in working_links}
     expiries_s |= {_order_ends(*link): schedule.deadline_s + LINK_AVOIDANCE_S for link in new_links}
     failed_links = tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))
-    return KnownFailures(silent, suspects, failed_links)
+    return KnownFailures(silent, suspects, failed_links, known.dead_links)

@@ -24,6 +24,8 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
 MAX_RETRY_COUNT = 3
+PLAN_SPREAD_S = 2.0
+"""While links fail, a plan relies on the confirmed contacts that stay open for this long."""
 
 
 @dataclass(eq=False)
@@ -141,9 +143,10 @@ class ForestSearch:
 
     def _search_reduce(self, ready_s: FloatArray, is_bounded: BoolArray, end_s: float) -> Links:
         """Run the earliest-arrival search backwards in time, from end_s."""
-        links, is_ready = self._report_links, ready_s < end_s
+        links, is_ready = self.links, ready_s < end_s
         is_usable = self.may_join[links.source] & self._may_relay[links.target]
         links = links.select(is_usable & (links.start_s < end_s))
+        links = select_reliable_links(links, self.snapshot, end_s, is_inward=True)
         links = links.delay_until(np.where(is_ready & ~is_bounded, -np.inf, ready_s)).reverse_time()
         sum_bits = float(self.sizes.cost.count_sum_bits(int(is_ready[~self._is_station].sum())))
         roots_s = np.where(self._is_station, -end_s, np.inf)
@@ -154,16 +157,15 @@ class ForestSearch:
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
         self.links = get_leader_links(self.world, self.snapshot, self.start_s, end_s)
-        self._plan_links, self._report_links = select_reliable_links(
-            self.links, self.snapshot, end_s
-        )
 
     def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
         """Return the broadcast to may_join[node]."""
         if (key := may_join.tobytes()) not in self._broadcasts:
-            links, end_s = self._plan_links, self.start_s + self.max_wait_s
+            links, end_s = self.links, self.start_s + self.max_wait_s
             is_usable = self._may_relay[links.source] & may_join[links.target]
             links = links.select(is_usable & (links.start_s < end_s))
+            spread_s = self.start_s + min(self.max_wait_s, PLAN_SPREAD_S)
+            links = select_reliable_links(links, self.snapshot, spread_s, is_inward=False)
             links = links._replace(end_s=np.minimum(links.end_s, end_s - links.light_s))
             root_times_s = np.where(self._is_station, self.start_s, np.inf)
             broadcast = search_broadcast(links, root_times_s, self.sizes, self.snapshot.epoch)

@@ -78,13 +78,16 @@ def draft_survey_epoch(
 ) -> RoundDraft | None:
     """Return an epoch that asks the silent members of the round replaced for their dead links.
 
-    Return None unless that costs less time than the failures that it reveals would waste.
+    Return None unless that costs less time than the failures that it reveals would waste. The
+    ground needs none, since its amendments reveal them.
     """
-    if not (snapshot.failed_links and snapshot.unconfirmed):
+    if snapshot.leader is None or not (snapshot.failed_links and snapshot.unconfirmed):
         return None
     members = replaced.forest.members
     targets = np.zeros_like(snapshot.silent)
     targets[np.intersect1d(members, snapshot.unconfirmed)] = True
+    if not snapshot.loss_share and 2 * targets.sum() <= len(members):
+        return None  # One failure explains the silence, and the plan avoids it.
     round_s = replaced.forest.deadline_s - snapshot.time_s
     max_duration_s = round_s * int(targets.sum()) / len(members) / SURVEY_COST_RATIO
     max_duration_s = min(max_duration_s, end_s - snapshot.time_s)
