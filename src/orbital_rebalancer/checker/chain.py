@@ -32,6 +32,8 @@ class ChainState:
     """None while the ground leads."""
     open_epoch: int = 0
     """The epoch whose plan has no commit, or 0."""
+    attempt: int = 0
+    """Of the last Plan."""
     base_epoch: int = 0
     """The last epoch whose Epoch.commit is in the chain. It decides who owns the tiles."""
     round_epoch: int = 0

@@ -125,6 +125,17 @@ class LogReplay:
         """Return the commits of all forks, in log order."""
         return [state.record for state in self.states.values() if isinstance(state.record, Commit)]
 
+    def list_closed_plan_counts(self) -> list[tuple[Commit, int]]:
+        """Return each commit, and how many plans of its epoch its chain has.
+
+        A standby that takes over knows no amendment.
+        """
+        return [
+            (state.record, state.attempt + 1)
+            for state in self.states.values()
+            if isinstance(state.record, Commit)
+        ]
+
     def find_parent(self, record: ChainRecord) -> ChainState:
         """Return the state that record extends. The ground extends only its head."""
         if isinstance(record, Genesis):
@@ -153,7 +164,8 @@ class LogReplay:
             return not self.entry_terms
         if isinstance(record, Plan) and parent.open_epoch:
             is_amendment = record.epoch == parent.open_epoch == len(self.epochs)
-            is_amendment &= parent.lease is None  # only the ground amends
+            is_amendment &= get_author(record) == self.epochs[-1].plans[0].schedule.leader
+            is_amendment &= (parent.lease is None) == (get_author(record) is None)
             return is_amendment and record.attempt == len(self.epochs[-1].plans)
         if isinstance(record, Plan):
             return (record.epoch, record.attempt) == (len(self.epochs) + 1, 0)
@@ -287,6 +299,9 @@ class LogReplay:
     def _add_plan(self, plan: Plan, parent: ChainState, state: ChainState) -> ChainState:
         schedule = upgrade_plan(plan, self._settings).schedule
         previous_s = self.epochs[-1].plans[-1].schedule.deadline_s if plan.attempt else 0.0
+        if plan.attempt and schedule.leader is not None:
+            previous_s = schedule.start_s
+            self._check_repair_window(plan)
         if not previous_s - TIME_TOLERANCE_S <= schedule.start_s < schedule.deadline_s:
             self._findings.add_violation(
                 "time-not-increasing",
@@ -305,8 +320,23 @@ class LogReplay:
         logged = LoggedPlan(plan, len(self.plans), len(self.entry_terms))
         self.plans[plan.epoch, plan.attempt] = logged
         return dataclasses.replace(
-            state, record=plan, time_s=schedule.start_s, open_epoch=plan.epoch
+            state, record=plan, time_s=schedule.start_s, open_epoch=plan.epoch, attempt=plan.attempt
         )
+
+    def _check_repair_window(self, amendment: Plan) -> None:
+        """In orbit, an amendment follows all earlier reports, and ends before its plan's step."""
+        schedule, plans = amendment.schedule, self.epochs[-1].plans
+        first, earlier = plans[0].schedule, plans[-1].schedule.hops
+        start_s = earlier["end_s"][earlier["kind"] == HopKind.REDUCE].max(initial=first.start_s)
+        start_s, end_s = start_s - TIME_TOLERANCE_S, first.deadline_s - first.step_s
+        hops, interval_s = schedule.hops, (schedule.start_s, schedule.deadline_s)
+        is_inside = (start_s <= hops["start_s"]) & (hops["end_s"] <= end_s + TIME_TOLERANCE_S)
+        if not is_inside.all() or interval_s != (first.start_s, first.deadline_s):
+            self._findings.add_violation(
+                "causality",
+                f"epoch {amendment.epoch}: attempt {amendment.attempt} does not lie between the "
+                f"last report and the leader's step at {end_s} s",
+            )
 
     def _add_commit(self, commit: Commit, state: ChainState) -> ChainState:
         epoch, outcome = self.epochs[commit.epoch - 1], commit.get_round()

@@ -189,7 +189,7 @@ class EnergyCheck:
     def check_totals(self, findings: Findings) -> None:
         """Each commit states at least the energy of the planned actions that were admitted."""
         world, traffic, hops = self._world, self._traffic, self._traffic.hops
-        totals_j = np.zeros((len(self._log.epochs) + 1, 2))  # per epoch: others, and TILES hops
+        totals_j = np.zeros((len(self._log.plans), 2))  # per plan: others, and TILES hops
         for end, powers_w in ("source", world.transmit_w), ("target", world.receive_w):
             indices = np.flatnonzero(hops[end] < self._log.satellite_count)
             plans, nodes = traffic.hop_plans[indices], hops[end][indices]
@@ -199,18 +199,19 @@ class EnergyCheck:
             )
             energies_j = (hops["end_s"] - hops["start_s"])[indices] * powers_w[nodes]
             energies_j *= np.where(is_tiles, admissions == 0, admissions != _NOT_DEBITED)
-            cells = 2 * traffic.plan_epochs[plans] + is_tiles
+            cells = 2 * plans + is_tiles
             totals_j += np.bincount(cells, energies_j, totals_j.size).reshape(-1, 2)
         for plan, plan_index, _ in self._log.plans.values():
             rows = plan.schedule.training
             rows = rows[self.admissions[plan_index, rows["satellite"]] < Admission.RELAY_ONLY]
             durations_s = rows["end_s"] - rows["start_s"]
-            totals_j[plan.epoch, 0] += durations_s @ world.compute_w[rows["satellite"]]
+            totals_j[plan_index, 0] += durations_s @ world.compute_w[rows["satellite"]]
             leader = plan.schedule.leader
             if leader is not None and self._log.epochs[plan.epoch - 1].round:
-                totals_j[plan.epoch, 0] += plan.schedule.step_s * world.compute_w[leader]
-        for commit in self._log.list_commits():
-            other_wh, tiles_wh = totals_j[commit.epoch] / 3600
+                totals_j[plan_index, 0] += plan.schedule.step_s * world.compute_w[leader]
+        for commit, plan_count in self._log.list_closed_plan_counts():
+            first = self._log.plans[commit.epoch, 0].plan_index
+            other_wh, tiles_wh = totals_j[first : first + plan_count].sum(axis=0) / 3600
             for name, debited_wh in (
                 ("energy_wh", other_wh + tiles_wh),
                 ("transfer_energy_wh", tiles_wh),

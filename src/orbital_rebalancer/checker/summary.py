@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
@@ -170,8 +170,20 @@ def _compute_started_shares(world: WorldRecord, schedule: Schedule, time_s: floa
     return np.asarray(started_j / np.where(total_j > 0, total_j, 1.0))
 
 
+def _sum_hop_energy(world: WorldRecord, hops: RecordArray) -> float:
+    energy_j = 0.0
+    for end, ratings_w in ("source", world.transmit_w), ("target", world.receive_w):
+        rows = hops[hops[end] < len(ratings_w)]
+        energy_j += ratings_w[rows[end]] @ (rows["end_s"] - rows["start_s"])
+    return float(energy_j) / 3600
+
+
 def _sum_energy(
-    log: LogReplay, bundle_loads: FloatArray, mission_time_s: float, shares: dict[int, FloatArray]
+    log: LogReplay,
+    world: WorldRecord,
+    bundle_loads: FloatArray,
+    mission_time_s: float,
+    shares: dict[int, FloatArray],
 ) -> tuple[dict[str, float], bool]:
     """Return the energy of all forks, and whether it lacks a plan that has no commit.
 
@@ -184,9 +196,12 @@ def _sum_energy(
         if epoch.plans[0].schedule.start_s < mission_time_s
     ]
     energy_wh, transfer_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s]), 0.0
+    plan_counts = {id(commit): count for commit, count in log.list_closed_plan_counts()}
     for commit in filter(None, charges):
         share, transfer_share = shares.get(commit.epoch, (1.0, 1.0))
-        energy_wh += share * commit.energy_wh
+        unknown_plans = log.epochs[commit.epoch - 1].plans[plan_counts[id(commit)] :]
+        unknown_wh = sum(_sum_hop_energy(world, plan.schedule.hops) for plan in unknown_plans)
+        energy_wh += share * (commit.energy_wh + unknown_wh)
         transfer_wh += transfer_share * commit.transfer_energy_wh
     return {"energy_wh": energy_wh, "transfer_energy_wh": transfer_wh}, not all(charges)
 
@@ -283,7 +298,9 @@ def check_summary(
         for epoch in log.epochs
         if not is_earlier_format and epoch.number not in result_epochs
     }
-    energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s, shares)
+    energies_wh, is_lower_bound = _sum_energy(
+        log, world, debits.bundle_loads, mission_time_s, shares
+    )
     # Up to format version 3, the energy and the margin included hops that were debited in advance.
     has_prepaid_hops = not _has_earlier_rules(summary, log) and any(
         epoch.commit and epoch.plans[0].schedule.has_prepaid_hops() for epoch in log.epochs

@@ -40,6 +40,8 @@ def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[s
     if isinstance(effect, AdvanceClock):
         return {}
     schedule = effect.plan.schedule
+    if effect.plan.attempt and schedule.leader is not None:  # it shares the interval of its plan
+        return {}
     count = job.world.satellite_count
     faults = draw_faults(job.scenario, effect.plan, count, effect.earlier_deadline_s)
     for index, fault in job.role_faults.items():

@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import product
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
@@ -31,7 +32,16 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_control_epoch,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch, is_probe_due
+from orbital_rebalancer.planning.scheduling.probe_epoch import (
+    draft_probe_epoch,
+    draft_survey_epoch,
+    is_probe_due,
+)
+from orbital_rebalancer.planning.scheduling.repair_window import (
+    draft_repair,
+    shift_deadline,
+    size_repair_window,
+)
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
@@ -138,7 +148,11 @@ class Planner:
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
         world, cost = self.world, self.strategy.get_current_option(state).demand.cost
-        if draft := draft_amendment(self.scenario, world, snapshot, targets, cost, max_duration_s):
+        if snapshot.repair_end_s is not None:
+            draft = draft_repair(world, snapshot, targets, cost, snapshot.repair_end_s)
+        else:
+            draft = draft_amendment(self.scenario, world, snapshot, targets, cost, max_duration_s)
+        if draft:
             schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan()))
             with suppress(EnergyBudgetError):
                 require_budget(self._training.energy_budget_wh, world, snapshot, schedule)
@@ -235,7 +249,14 @@ class Planner:
             record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
         state.silent_count = int(snapshot.silent.sum())
 
-        packed = self.redistributor.pack(plan, snapshot, state, draft)
+        if window_s := size_repair_window(self._training, self.world, snapshot, draft):
+            # Tiles end with the reports, and leave the links to the repair.
+            packed = self.redistributor.pack(
+                plan, snapshot, state, shift_deadline(draft, -draft.step_s)
+            )
+            draft = shift_deadline(draft, window_s)
+        else:
+            packed = self.redistributor.pack(plan, snapshot, state, draft)
         if flows := state.adopted_flows:
             plan_age_s = float((packed.hops["start_s"] - flows.snapshot_s).max(initial=0))
             flows = replace(flows, payload=packed.remaining.to_bytes())
@@ -305,15 +326,20 @@ class Planner:
     ) -> Schedule | None:
         """Return a probe epoch that replaces draft, if one is due and reaches further suspects."""
         time_s, end_s, has_round = snapshot.time_s, draft.forest.deadline_s, len(draft.training) > 0
-        if state.probe_bounds_s and not is_probe_due(state.probe_bounds_s, time_s, has_round):
-            return None
         if has_round:
             end_s = min(time_s + self._training.contact_wait_s, self._training.horizon_s)
             end_s = min(end_s, state.path.get_latest_deadline(snapshot.leader, time_s))
-        probes = draft_probe_epoch(self.world, snapshot, draft, end_s, self.scenario.seed)
+        probes, silent_count = None, len(snapshot.unconfirmed)
+        if has_round and silent_count < (state.surveyed_count or math.inf):
+            probes = draft_survey_epoch(self.world, snapshot, draft, end_s)
+        state.surveyed_count = silent_count if probes else UNSET
         if probes is None:
-            return None
-        state.probe_bounds_s = time_s, probes.forest.deadline_s
+            if state.probe_bounds_s and not is_probe_due(state.probe_bounds_s, time_s, has_round):
+                return None
+            probes = draft_probe_epoch(self.world, snapshot, draft, end_s, self.scenario.seed)
+            if probes is None:
+                return None
+            state.probe_bounds_s = time_s, probes.forest.deadline_s
         # A dismissed standby would need the server's whole state again in the next round.
         if standbys := tuple(node for node in draft.standbys if node in snapshot.standbys):
             deadline_s = probes.forest.deadline_s

@@ -118,6 +118,10 @@ def admit_actions(
         level_wh, admission = debits[header.plan_id]
         loads = _list_loads(energy, satellite, hops, training, admission) + step_loads
         return Debit(msgspec.structs.replace(account, term=tag.term), level_wh, admission, loads)
+    if lease and lease.leader is not None and account and debits and tag.attempt:
+        return _admit_repair(
+            energy, account, tag, header, _list_loads(energy, satellite, hops, None, Admission.ALL)
+        )
     if lease and account and (account.time_s > header.start_s or account.lease > lease.number):
         return None  # another fork occupies the satellite, or the plan's lease is revoked
     battery = energy.battery
@@ -160,6 +164,29 @@ def admit_actions(
             )
             return Debit(account, level_wh, admission, loads)
     return None
+
+
+def _admit_repair(
+    energy: EnergyModel, account: Account, tag: Tag, header: PlanHeader, loads: list[Load]
+) -> Debit | None:
+    """Debit an amendment in orbit. It lies within the plan that account has debited last."""
+    assert header.lease is not None
+    if account.lease > header.lease.number or isinstance(energy.battery, TrueBattery):
+        return None  # The margin of a satellite whose income falls short may not exist.
+    level_wh = next(iter(account.debits.values()))[0]
+    debits = {**account.debits, header.plan_id: (level_wh, Admission.ALL)}
+    extended = msgspec.structs.replace(account, term=tag.term, debits=debits)
+    debited = admit_further_loads(energy, extended, loads)
+    return None if debited is None else Debit(debited, level_wh, Admission.ALL, loads)
+
+
+def admit_further_loads(energy: EnergyModel, account: Account, loads: list[Load]) -> Account | None:
+    """Debit loads within the plan that account has debited last. None if they are unaffordable."""
+    debited = admit_loads(energy, account, "", sorted(loads), account.time_s)
+    # Both fields serve the calls of the time service, and this debit belongs to a plan.
+    return debited and msgspec.structs.replace(
+        debited, clock_s=account.clock_s, load_starts_s=account.load_starts_s
+    )
 
 
 def _apply_lease_header(account: Account, lease: LeaseHeader, satellite: int) -> Account:

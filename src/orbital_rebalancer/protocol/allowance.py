@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
-from orbital_rebalancer.protocol.admission import Load, admit_loads
+from orbital_rebalancer.protocol.admission import Load, admit_further_loads
 from orbital_rebalancer.protocol.messages import PlanHeader
 from orbital_rebalancer.records.store import Account
 
@@ -33,8 +33,4 @@ def admit_allowance_load(
     is_in_epoch = header.start_s <= load[0] <= load[1] <= header.deadline_s
     if not is_in_epoch or _sum_energy_wh(extended.allowance_loads) > header.allowance_wh:
         return None
-    debited = admit_loads(energy, extended, "", [load], account.time_s)
-    # Both fields serve the calls of the time service, and this debit belongs to a plan.
-    return debited and replace(
-        debited, clock_s=account.clock_s, load_starts_s=account.load_starts_s
-    )
+    return admit_further_loads(energy, extended, [load])

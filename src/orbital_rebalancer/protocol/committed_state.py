@@ -16,7 +16,11 @@ from orbital_rebalancer.protocol.retention import (
     select_unreleased,
     update_releases,
 )
-from orbital_rebalancer.protocol.suspicion import ExpiringLinks, update_dead_links
+from orbital_rebalancer.protocol.suspicion import (
+    ExpiringLinks,
+    measure_loss_share,
+    update_dead_links,
+)
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
 from orbital_rebalancer.records.log import (
@@ -30,6 +34,9 @@ from orbital_rebalancer.records.log import (
 )
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.tensor_files import TensorFiles
+
+LOSS_ROUND_COUNT = 4
+"""The planner expects the second largest loss of this many rounds, so one fault changes nothing."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,6 +74,8 @@ class CommittedState:
     has_trained: BoolArray | None = None
     dead_links: ExpiringLinks = ()
     """Those on which a satellite has last sensed no carrier."""
+    loss_shares: tuple[float, ...] = ()
+    """Of the last rounds in orbit, unless all are 0. See measure_loss_share."""
     slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
@@ -140,6 +149,7 @@ class CommittedState:
             silent=commit.silent,
             suspects=commit.get_suspects(),
             failed_links=commit.failed_links,
+            loss_shares=self._add_loss_share(plan, commit),
             dead_links=update_dead_links(
                 self.dead_links, commit.reported, commit.missed_hops, commit.time_s
             ),
@@ -154,6 +164,13 @@ class CommittedState:
             planner_state=plan.schedule.planner_state,
         )
         return committed._add_version(commit.model, commit.time_s) if commit.model else committed
+
+    def _add_loss_share(self, plan: Plan, commit: Commit) -> tuple[float, ...]:
+        missed_hops = commit.missed_hops[0] if commit.missed_hops else None
+        if commit.leader is None or missed_hops is None or len(plan.schedule.training) == 0:
+            return self.loss_shares
+        shares = *self.loss_shares, measure_loss_share(plan.schedule, missed_hops)
+        return shares[-LOSS_ROUND_COUNT:] if any(shares[-LOSS_ROUND_COUNT:]) else ()
 
     def _add_version(self, model: ModelVersion, time_s: float) -> "CommittedState":
         return replace(
@@ -214,6 +231,7 @@ class CommittedState:
             unconfirmed=tuple(np.flatnonzero(self.silent & ~self.suspects).tolist()),
             failed_links=tuple(link[:2] for link in self.failed_links + self.dead_links),
             slow_rates=tuple(rate for rate, _ in self.slow_rates),
+            loss_share=sorted((0.0, 0.0, *self.loss_shares))[-2],
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
             open_transfers=self.ledger.transfers,

@@ -161,6 +161,7 @@ def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:
         (assumed.time_s, assumed.model_version, assumed.failed_links)
         == (committed.time_s, committed.model_version, committed.failed_links)
         and (assumed.dead_links, assumed.slow_rates) == (committed.dead_links, committed.slow_rates)
+        and assumed.loss_shares == committed.loss_shares
         and (assumed.epoch, assumed.spent_wh) == (committed.epoch, committed.spent_wh)
         and np.array_equal(assumed.levels_wh, committed.levels_wh)
         and assumed.ledger.transfers == committed.ledger.transfers

@@ -71,6 +71,10 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The satellites that an epoch of an ended lease may still occupy. They would refuse a plan."""
     slow_rates: tuple[MeasuredRate, ...] = ()
     """What recent reports have measured."""
+    loss_share: float = 0.0
+    """The share of the reports that recent rounds have repeatedly lost, before any amendment."""
+    repair_end_s: float | None = None
+    """For an amendment in orbit, when the leader's step begins."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):
@@ -92,6 +96,8 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     - TILES hops may go on after the reports and after deadline_s. In a later epoch they yield to
       that epoch's hops.
     - A source sends at most its held_counts, and only a restoration touches a ground station.
+    - An amendment in orbit has the start_s and deadline_s of its epoch's plan. Its hops lie between
+      that plan's last report and its step, on links that no tiles use.
     - No satellite falls below its energy floor or exceeds its storage.
     """
 

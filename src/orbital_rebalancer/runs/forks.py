@@ -31,13 +31,26 @@ class UncommittedEpoch(NamedTuple):
 def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[UncommittedEpoch]:
     """Return the epochs in order. reader must have read the whole log."""
     rows: dict[int, UncommittedEpoch] = {}
-    planned_epochs = {r.epoch for r in reader.provisional.values() if isinstance(r, Plan)}
+    plans = [record for record in reader.provisional.values() if isinstance(record, Plan)]
+    planned_epochs = {plan.epoch for plan in plans if not plan.attempt}
+    amendments_wh: dict[int, float] = {}
+    amended_epochs: dict[int, bool] = {}
+    """Whether the commit that has given a row its energy includes the amendment."""
     live_digests = _find_longest_chain(reader.provisional, reader.orbit_head_hash)
     base_epochs = dict(reader.epochs_by_digest)
     for digest, record in reader.provisional.items():
         base_epoch = base_epochs[digest] = base_epochs.get(record.previous_hash, 0)
         is_abandoned = reader.has_later_round or digest not in live_digests
-        if isinstance(record, Plan):
+        if isinstance(record, Plan) and record.attempt:
+            amendments_wh[record.epoch] = compute_planned_energy(world, record.schedule)
+            name, end_s = reader.get_leader_name(record.schedule.leader), record.schedule.deadline_s
+            rows.setdefault(
+                record.epoch,
+                UncommittedEpoch(
+                    record.epoch, name, end_s, end_s, False, True, 0.0, 0.0, base_epoch
+                ),
+            )
+        elif isinstance(record, Plan):
             schedule = record.schedule
             rows[record.epoch] = UncommittedEpoch(
                 record.epoch,
@@ -59,6 +72,8 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
                 )
             elif not row.has_round:  # After a takeover, a plan has a commit on each fork.
                 has_plan = record.epoch in planned_epochs
+                if has_plan:
+                    amended_epochs[record.epoch] = len(record.missed_hops) > 1
                 row = row._replace(
                     has_round=has_round,
                     is_abandoned=is_abandoned,
@@ -66,6 +81,9 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
                     transfer_energy_wh=has_plan * record.transfer_energy_wh,
                 )
             rows[record.epoch] = row
+    for epoch, energy_wh in amendments_wh.items():
+        if not amended_epochs.get(epoch):
+            rows[epoch] = rows[epoch]._replace(energy_wh=rows[epoch].energy_wh + energy_wh)
     return sorted(rows.values())
 
 

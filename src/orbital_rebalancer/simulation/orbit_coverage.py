@@ -37,13 +37,15 @@ def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -
     lost = _list_lost_entries(resolver)
     lost_epochs = {record.epoch for record in lost if isinstance(record, Plan)}
     lost_commits = [record for record in lost if isinstance(record, Commit)]
-    schedules = [record.schedule for record, _ in entries if isinstance(record, Plan)]
+    plans = [record for record, _ in entries if isinstance(record, Plan)]
+    schedules = [plan.schedule for plan in plans if not plan.attempt]
     links = [record for record, _ in entries if isinstance(record, Plan | Commit | Succession)]
     conditions = {
         "fork": len({record.previous_hash for record in links}) < len(links),
         "concurrent_plans": any(
             later.start_s < earlier.deadline_s for earlier, later in pairwise(schedules)
         ),
+        "repair": any(plan.attempt and plan.schedule.leader is not None for plan in plans),
         "lost_round": any(commit.round for commit in lost_commits),
         "lost_handoff": any(len(commit.handoffs) for commit in lost_commits),
     }

@@ -8,7 +8,7 @@ import math
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, RecordArray
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import Tick
 from orbital_rebalancer.records.codec import build_decoder
@@ -100,7 +100,10 @@ class Wake(msgspec.Struct, frozen=True, tag=True):
     epoch: int
     """The number of a plan that starts now. It is unique over all forks, like a timestamp."""
     entries: list[bytes]
-    """The last plan that this node journaled, and its commit. Its disk may lack them."""
+    """The last plan that this node journaled, its amendment and its commit.
+
+    Its disk may lack them.
+    """
 
 
 class Transmit(msgspec.Struct, frozen=True, tag=True):
@@ -154,6 +157,13 @@ class PlanRequest(msgspec.Struct, frozen=True, tag=True):
     snapshot: PlannerInput
 
 
+class AmendmentRequest(msgspec.Struct, frozen=True, tag=True):
+    """The arguments of schedule_amendment. A PlanResult answers it."""
+
+    snapshot: PlannerInput
+    targets: BoolArray
+
+
 class PlanResult(msgspec.Struct, frozen=True, tag=True):
     """Without a schedule, reason is the planner's InfeasibleError, or EnergyBudgetError.need."""
 
@@ -202,7 +212,13 @@ class Confirmation(msgspec.Struct, frozen=True, tag=True):
 
 Call = Poll | Wake | Transmit | Arrival | Acknowledge
 Request = (
-    PlanRequest | RouteRequest | JournalRequest | AttemptRequest | DeadlineRequest | ChargeRequest
+    PlanRequest
+    | AmendmentRequest
+    | RouteRequest
+    | JournalRequest
+    | AttemptRequest
+    | DeadlineRequest
+    | ChargeRequest
 )
 Answer = PlanResult | Routing | Confirmation
 

@@ -15,6 +15,8 @@ class ServiceJournal:
         """The latest deadline of the plans before the last."""
         self.last_entries: dict[int, list[bytes]] = {}
         """See Wake.entries."""
+        self._plan_counts: dict[int, int] = {}
+        """How many of last_entries are plans."""
         self.occupancy = LinkOccupancy()
         self.ground_parts: dict[str, bytes] = {}
         self.charged_loads: dict[str, tuple[ChargedLoad, ...]] = {}
@@ -31,16 +33,19 @@ class ServiceJournal:
             has_round = isinstance(record, Commit) and record.get_round() is not None
             self.round_count = self._round_counts.get(record.previous_hash, 0) + has_round
             self._round_counts[entry.digest], self.leader = self.round_count, author
-        if isinstance(record, Plan):
+        if isinstance(record, Plan) and record.attempt and author is not None:
+            self.occupancy.add_schedule(record.schedule)
+            self.last_entries[author][1:], self._plan_counts[author] = [payload], 2
+        elif isinstance(record, Plan):
             self.epoch, self.time_s = record.epoch, record.schedule.start_s
             self.earlier_deadline_s = self.deadline_s
             self.deadline_s = max(self.deadline_s, record.schedule.deadline_s)
             if self._has_lease:
                 self.occupancy.add_schedule(record.schedule)
             if author is not None:
-                self.last_entries[author] = [payload]
+                self.last_entries[author], self._plan_counts[author] = [payload], 1
         elif isinstance(record, Commit) and author in self.last_entries:
-            self.last_entries[author][1:] = [payload]
+            self.last_entries[author][self._plan_counts[author] :] = [payload]
         elif isinstance(record, Charge):
             self.charged_loads[record.key] = record.loads
         elif isinstance(record, Succession):

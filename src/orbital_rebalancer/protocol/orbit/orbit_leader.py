@@ -33,11 +33,13 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Wake,
 )
 from orbital_rebalancer.protocol.orbit.courier import Courier
+from orbital_rebalancer.protocol.orbit.repair import repair_round
 from orbital_rebalancer.protocol.orbit.replica import (
     append_entry,
     apply_notice,
     get_open_plan,
     has_epoch,
+    list_open_plans,
 )
 from orbital_rebalancer.protocol.orbit.tenure import (
     MIN_TAKEOVER_DELAY_S,
@@ -132,7 +134,9 @@ class OrbitLeader:
             plan is not None and tenure.cause is None and plan.previous_hash == replica.head_hash
         )
         if is_own and not is_rewound:
-            append_entry(replica, call.entries[0])
+            for record, entry in zip(journaled, call.entries, strict=True):
+                if isinstance(record, Plan):
+                    append_entry(replica, entry)
             return True  # saved first, since the next plan replaces it in Wake.entries
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
         if replica.has_open_plan:
@@ -160,9 +164,9 @@ class OrbitLeader:
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
         # Encoding a rewound plan again would change its hash if Plan has gained a field since.
-        payload, tag = call.entries[0] if journaled else encode(plan), Tag(term, plan.epoch, 0)
+        entries, tag = call.entries if journaled else [encode(plan)], Tag(term, plan.epoch, 0)
         try:
-            tenure.stop = yield from self._run_plan(plan, payload, tag, slot, journaled)
+            tenure.stop = yield from self._run_plan(plan, entries, tag, slot, journaled)
         except DivergenceError as error:
             tenure.stop = "diverged", str(error)
         return True
@@ -215,7 +219,7 @@ class OrbitLeader:
     def _close_open_plan(self) -> Effects[None]:
         """Charge a plan whose reports no leader has."""
         outcome = EpochOutcome(self._correct_levels(), self._config.energy)
-        outcome.plans.append(get_open_plan(self._replica))
+        outcome.plans += list_open_plans(self._replica)
         yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
         self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
 
@@ -297,9 +301,13 @@ class OrbitLeader:
         )
 
     def _run_plan(
-        self, plan: Plan, payload: bytes, tag: Tag, slot: int, journaled: list[LogRecord]
+        self, plan: Plan, entries: list[bytes], tag: Tag, slot: int, journaled: list[LogRecord]
     ) -> Effects[Stop | None]:
-        """journaled holds what an interrupted execution of plan has appended."""
+        """journaled holds what an interrupted execution of plan has appended.
+
+        entries has their payloads, or else that of plan.
+        """
+        payload = entries[0]
         config, replica, tenure, schedule = self._config, self._replica, self._tenure, plan.schedule
         notice = replica.notice
         replica.state = state = replace_fields(
@@ -318,6 +326,7 @@ class OrbitLeader:
         )
         # Under a budget, the next snapshot depends on the size of this epoch's commit.
         is_predictable = schedule.successor is None and not self._outbox.spending.has_budget
+        is_predictable &= not state.dead_links
         next_snapshot = self._build_snapshot(next_state) if is_predictable else None
         ticks = build_ticks(tag, schedule, state.ledger.transfers)
         answer: Confirmation = yield AskService(AttemptRequest(payload, *ticks, next_snapshot))
@@ -340,13 +349,16 @@ class OrbitLeader:
         missed_hops = (
             (yield from receive_reports(outcome, round_header)) if len(parts.nodes) else []
         )
+        if is_observed := bool(outcome.total.reports) or not missed_hops:
+            outcome.add_missed_hops(missed_hops or [])
+            yield from repair_round(replica, self._server, outcome, tag.term, header, entries[1:])
         if not (yield AdvanceTime(schedule.deadline_s)):
             yield AskService(DeadlineRequest())
             return None
         shortfalls_wh = {key: report.shortfall_wh for key, report in outcome.total.reports.items()}
-        if shortfalls_wh or not missed_hops:
-            outcome.add_missed_hops(missed_hops or [])
-        else:  # this satellite refused its own part, which says nothing about the others
+        if (
+            not is_observed
+        ):  # this satellite refused its own part, which says nothing about the others
             level_wh = yield from self._member.read_level_wh(schedule.start_s)
             shortfalls_wh = {self._satellite: float(state.levels_wh[self._satellite]) - level_wh}
         commit = self._complete_commit(outcome.build_commit(b"", None))

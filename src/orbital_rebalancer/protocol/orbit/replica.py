@@ -6,10 +6,18 @@ from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
 
 
+def list_open_plans(replica: Replica) -> list[Plan]:
+    """Return the plan of the open epoch and any amendment. The caller checks has_open_plan."""
+    plans: list[Plan] = []
+    while not plans or plans[0].attempt:
+        plan = decode_log_record(decompress_entry(replica.tail[-1 - len(plans)][1]))
+        assert isinstance(plan, Plan)
+        plans.insert(0, plan)
+    return plans
+
+
 def get_open_plan(replica: Replica) -> Plan:
-    plan = decode_log_record(decompress_entry(replica.tail[-1][1]))
-    assert isinstance(plan, Plan), "the caller checks has_open_plan"
-    return plan
+    return list_open_plans(replica)[0]
 
 
 def has_epoch(replica: Replica, epoch: int) -> bool:

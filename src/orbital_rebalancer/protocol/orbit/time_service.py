@@ -302,6 +302,10 @@ class TimeService:
         if isinstance(request, calls.PlanRequest):
             yield effects.JoinBackground()
             return self._prepare_plan(request.snapshot)
+        if isinstance(request, calls.AmendmentRequest):
+            yield effects.JoinBackground()
+            planner = self._config.planner
+            return calls.PlanResult(planner.schedule_amendment(request.snapshot, request.targets))
         yield from self._await_deadline()
         if isinstance(request, calls.DeadlineRequest):
             return calls.Confirmation()
@@ -315,7 +319,8 @@ class TimeService:
             return calls.Confirmation()
         assert isinstance(plan, Plan)
         is_repeated = self._log.entry_count == entry_count
-        conditions = yield from self._log.begin_attempt(Tag(self._term, plan.epoch, 0), plan)
+        tag = Tag(self._term, plan.epoch, plan.attempt)
+        conditions = yield from self._log.begin_attempt(tag, plan)
         if is_repeated and conditions.may_have_started:
             return calls.Confirmation(may_have_started=True)
         hops = np.concatenate((plan.schedule.hops, request.reserved_hops))
