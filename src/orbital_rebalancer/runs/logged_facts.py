@@ -15,7 +15,7 @@ from orbital_rebalancer.records.facts import (
     ScheduledFault,
 )
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION, FaultSet
-from orbital_rebalancer.records.log import Commit, Genesis, LogRecord, Plan
+from orbital_rebalancer.records.log import Commit, Finish, Genesis, LogRecord, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.history_facts import collect_inventories
 from orbital_rebalancer.runs.unreported_refusals import find_unreported_refusals
@@ -38,6 +38,8 @@ class LoggedFacts:
         self._node_names: tuple[str, ...] = ()
         self._has_older_genesis = False
         self._last_plan: Plan | None = None
+        self._commit_epoch = self._closed_epoch = 0
+        """Of the last Commit, and of the last one before a Finish."""
         self._charges: list[Charge] = []
         self._unreported: dict[tuple[int, int], set[int]] = {}
         self._has_exact_levels = True
@@ -48,6 +50,9 @@ class LoggedFacts:
             self._add_plan(record)
         elif isinstance(record, Commit):
             self._add_commit(record)
+            self._commit_epoch = record.epoch
+        elif isinstance(record, Finish) and not self._has_older_genesis:
+            self._closed_epoch = self._commit_epoch
         elif isinstance(record, Inventories):
             self._add_inventories(record)
             self.has_logged_inventories = True
@@ -107,7 +112,7 @@ class LoggedFacts:
             fault.kind != "low_income" for fault in found.faults.scheduled
         )
         unreported = {} if has_exact_levels else self._unreported
-        found_refusals = find_unreported_refusals(self._directory, unreported)
+        found_refusals = find_unreported_refusals(self._directory, unreported, self._closed_epoch)
         refusals = tuple(refusal for refusal in found_refusals if refusal not in self.refusals)
         if hosts or faults or refusals or not self.has_logged_inventories:
             return Inventories(hosts=hosts, faults=faults, refusals=refusals)

@@ -13,10 +13,13 @@ Unreported = Mapping[tuple[int, int], set[int]]
 """By (epoch, attempt), the satellites that have a part in the plan and have not reported on it."""
 
 
-def _list_completed_parts(path: Path, unreported: Unreported) -> Iterator[tuple[int, int, int]]:
+def _list_completed_parts(
+    path: Path, unreported: Unreported, closed_epoch: int
+) -> Iterator[tuple[int, int, int]]:
     """Yield (epoch, attempt, satellite) of the epochs that a host began and left in one start.
 
-    No later start executes those plans again, so the absence of a debit is evidence.
+    No later start executes those plans again, so the absence of a debit is evidence. Nor does
+    one execute closed_epoch again, which may be the last.
     """
     satellites, epochs = range(0), set()
     for event in find_events(path, (HostStarted, EpochStarted))[0]:
@@ -24,17 +27,24 @@ def _list_completed_parts(path: Path, unreported: Unreported) -> Iterator[tuple[
             satellites = range(event.first_satellite, event.stop_satellite)
         else:
             epochs.add(event.epoch)
-    epochs.discard(max(epochs, default=0))
+    epochs -= {max(epochs, default=0)} - {closed_epoch}
     for (epoch, attempt), candidates in unreported.items():
         if epoch in epochs:
             yield from ((epoch, attempt, node) for node in candidates if node in satellites)
 
 
-def find_unreported_refusals(directory: RunDirectory, unreported: Unreported) -> list[Refusal]:
-    """Return the parts of plans that were debited only in part, or not at all."""
+def find_unreported_refusals(
+    directory: RunDirectory, unreported: Unreported, closed_epoch: int
+) -> list[Refusal]:
+    """Return the parts of plans that were debited only in part, or not at all.
+
+    closed_epoch is that of the last commit before the job finished, or 0.
+    """
     paths = list(list_history_files(directory)) if unreported else []
     admissions = {
-        key: NOT_DEBITED for path in paths for key in _list_completed_parts(path, unreported)
+        key: NOT_DEBITED
+        for path in paths
+        for key in _list_completed_parts(path, unreported, closed_epoch)
     }
     for path in paths if admissions else ():
         for event in find_events(path, [Debited])[0]:
