@@ -99,6 +99,8 @@ def build_scenario(seed):
         settings["faults.random_per_epoch"] = rng.choice([0.2, 0.5, 1.5])
         settings["faults.random_kinds"] = rng.sample(FAULT_KINDS.split(), rng.randint(1, 10))
         settings["faults.random_max_duration_s"] = rng.choice([5, 30, 120])
+        for name in ("contact_failure", "ground_contact_failure", "satellite_outage", "bit_flip"):
+            settings[f"faults.{name}_share"] = rng.choice([0, 0, 0.02, 0.2])
     scenario = {"seed": seed}
     for key, value in settings.items():
         section, name = key.split(".")
