@@ -21,8 +21,8 @@ which such a fault is drawn, and its account would then be too high. A satellite
 | **Hold the level at the reserve, and stop the rest of the plan** | Chosen. The rule is monotonic, so a lower bound stays one. |
 
 A satellite admits by its level and the income that it has at that moment. The harness then computes when the true income brings it to the
-reserve, and suppresses its effects from there. The debit is not refunded. A standby's step and a parcel have no such stop, so they are
-refused if the true income would not cover them. For a step, that looks ahead by the step's duration.
+reserve, and suppresses its effects from there. The debit is not refunded. A standby's step, a parcel and an amendment in orbit have no such stop, so they are
+refused if the true income would not cover them. That looks ahead, but not beyond the step or the running plan.
 
 The checker needs no record of a shutdown. It integrates the true income and all debits, and wherever the level would pass the reserve, no message,
 training or step may overlap. Before a satellite's first `low_income` fault the old rule applies unchanged.

@@ -171,8 +171,8 @@ def _admit_repair(
 ) -> Debit | None:
     """Debit an amendment in orbit. It lies within the plan that account has debited last."""
     assert header.lease is not None
-    if account.lease > header.lease.number or isinstance(energy.battery, TrueBattery):
-        return None  # The margin of a satellite whose income falls short may not exist.
+    if account.lease > header.lease.number:
+        return None
     level_wh = next(iter(account.debits.values()))[0]
     debits = {**account.debits, header.plan_id: (level_wh, Admission.ALL)}
     extended = msgspec.structs.replace(account, term=tag.term, debits=debits)

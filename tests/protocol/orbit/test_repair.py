@@ -14,6 +14,7 @@ from orbit_support import (
     list_records,
     wrap_function,
 )
+from world_support import build_rate_fault
 
 from orbital_rebalancer.protocol import model_server
 from orbital_rebalancer.protocol.epoch import EpochOutcome
@@ -179,3 +180,15 @@ def test_check_finds_a_repair_outside_its_window(job, monkeypatch, shifts_s):
         return (window_s := original(schedule)) and tuple(np.add(window_s, shifts_s).tolist())
 
     assert "causality" in get_violation_codes(run_lossy_job(job, [LINK_DROP]))
+
+
+@pytest.mark.parametrize(("initial_wh", "is_repaired"), [(60, True), (48.35, False)])
+def test_satellite_with_low_income_repairs_only_what_it_can_afford(
+    tmp_path, initial_wh, is_repaired
+):
+    """Its income stops while it trains. From the lower level, it then shuts down."""
+    settings = {"training.horizon_s": 20, "energy.initial_wh": initial_wh, "energy.idle_w": 200}
+    low_income = build_rate_fault("low_income", (3,), 1.5, 9000, 0.0)
+    cluster = run_lossy_job(build_mesh_job(tmp_path, **settings), [low_income, LINK_DROP])
+    assert (3 in list_contributors(cluster)[0]) == is_repaired
+    assert get_violation_codes(cluster) == set()
