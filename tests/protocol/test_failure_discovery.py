@@ -68,6 +68,16 @@ def test_link_without_a_carrier_is_blamed_until_its_satellite_stays_out_of_reach
     assert describe_failures(infer_failures(known, without_both, missed_hops[1:]))[1] == [2]
 
 
+def test_suspicion_follows_a_dead_link_that_was_known_before():
+    silent, dead_links = np.arange(4) >= 2, ((1, 2, 130.0), (2, 3, 130.0))
+    known = NO_FAILURES._replace(silent=silent, dead_links=dead_links)
+    known = infer_failures(known, build_schedule(CHAIN[:1], CHAIN[:1]), [])
+    assert describe_failures(known) == ([2, 3], [2], [])
+    known = known._replace(dead_links=dead_links)
+    known = infer_failures(known, build_schedule(CHAIN[:2], CHAIN[:2]), [])
+    assert describe_failures(known) == ([2, 3], [], [])
+
+
 def test_link_is_dead_until_a_report_omits_it_or_it_expires():
     nobody, witness = np.zeros(4, bool), np.arange(4) == 1
     dead_links = update_dead_links((), witness, [((NO_CARRIER, 2, 1),), None], 10.0)

@@ -68,7 +68,8 @@ class FailureCheck:
         self._expiries_s: dict[tuple[int, ...], float] = {}
         self._dead_links: dict[int, FloatArray] = {}
         """By the id of a commit, (node, node, expiry) of the links without a carrier after it."""
-        self._has_dead_link = np.zeros(traffic.node_count, bool)
+        self._earlier_links = np.empty((0, 2), np.int64)
+        """Both directions of the crosslinks that were dead before the epoch, until an attempt."""
 
     def check_commits(self) -> None:
         leaders: dict[int, set[int | None]] = defaultdict(set)
@@ -123,10 +124,11 @@ class FailureCheck:
                 self._findings.add_violation("unreported-knowledge", message)
 
     def _follow_dead_links(self, commit: Commit, previous: Commit | None) -> None:
-        """Note the ends of the dead links before commit, and the dead links after it."""
+        """Note the dead links before commit, and those after it."""
         rows = self._dead_links.get(id(previous), np.empty((0, 3)))
         ends = rows[:, :2].astype(np.int64)
-        self._has_dead_link = np.isin(np.arange(len(self._silent)), ends)
+        crosslinks = ends[ends.max(axis=1) < self._log.satellite_count]
+        self._earlier_links = np.vstack((crosslinks, crosslinks[:, ::-1]))
         is_revived = np.isin(ends, commit.reported.nonzero()[0]).any(axis=1)
         added = [
             (*hop[1:], commit.time_s + LINK_AVOIDANCE_S)
@@ -176,14 +178,10 @@ class FailureCheck:
         is_unreachable = ~is_member & (self._silent | is_round)
         is_unreachable |= is_missing & self._silent & is_round
         is_unreachable &= np.isin(nodes, [hop[1] for hop in missed_hops if hop[0] == NO_CARRIER])
-        is_unreachable |= self._has_dead_link & self._silent & ~is_member
         is_unreachable &= nodes < self._log.satellite_count
-        self._silent, self._suspects = (
-            self._silent | is_unreachable,
-            self._suspects | is_unreachable,
-        )
-        self._silent = (self._silent | is_member) & ~has_responded
-        self._suspects = (self._suspects | is_new_suspect) & ~has_responded
+        self._silent = (self._silent | is_member | is_unreachable) & ~has_responded
+        self._suspects = (self._suspects | is_new_suspect | is_unreachable) & ~has_responded
+        self._apply_earlier_links(dead_links, is_member, has_responded)
         if self._expiries_s:
             for is_child, parents in (has_responded, reduce_parents), (has_plan, plan_parents):
                 for link in _list_links(is_child, parents):
@@ -194,6 +192,18 @@ class FailureCheck:
         links += _list_links(is_new_suspect & is_unconfirmed, plan_parents)
         self._expiries_s |= dict.fromkeys(links, plan.schedule.deadline_s + LINK_AVOIDANCE_S)
         return np.asarray(has_responded)
+
+    def _apply_earlier_links(
+        self, dead_links: set[tuple[int, ...]], is_member: BoolArray, has_responded: BoolArray
+    ) -> None:
+        """A link that stays dead makes an omitted satellite a suspect. A revived one clears it."""
+        links, self._earlier_links = self._earlier_links, self._earlier_links[:0]
+        witnesses, nodes = links.T
+        is_dead = np.array([tuple(sorted(link)) in dead_links for link in links.tolist()], bool)
+        self._suspects[
+            nodes[self._silent[nodes] & ~is_member[nodes] & ~self._silent[witnesses]]
+        ] = True
+        self._suspects[nodes[has_responded[witnesses] & ~is_dead]] = False
 
     def _check_evidence(
         self, plan: Plan, missed_hops: tuple[MissedHop, ...], has_responded: BoolArray

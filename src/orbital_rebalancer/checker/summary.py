@@ -197,11 +197,18 @@ def _sum_energy(
     ]
     energy_wh, transfer_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s]), 0.0
     plan_counts = {id(commit): count for commit, count in log.list_closed_plan_counts()}
+    delivered = {(state.open_epoch, state.attempt) for state in log.head.list_ancestors()}
     for commit in filter(None, charges):
         share, transfer_share = shares.get(commit.epoch, (1.0, 1.0))
-        unknown_plans = log.epochs[commit.epoch - 1].plans[plan_counts[id(commit)] :]
-        unknown_wh = sum(_sum_hop_energy(world, plan.schedule.hops) for plan in unknown_plans)
-        energy_wh += share * (commit.energy_wh + unknown_wh)
+        energy_wh += share * commit.energy_wh
+        for plan in log.epochs[commit.epoch - 1].plans[1:]:
+            if plan.schedule.leader is None:
+                continue
+            # A standby commits without the amendment, which then counts like an epoch of a fork.
+            own_share, hop_wh = share, _sum_hop_energy(world, plan.schedule.hops)
+            if (plan.epoch, 0) in delivered and (plan.epoch, plan.attempt) not in delivered:
+                own_share = _compute_started_shares(world, plan.schedule, mission_time_s)[0]
+            energy_wh += hop_wh * (own_share - share * (plan.attempt < plan_counts[id(commit)]))
         transfer_wh += transfer_share * commit.transfer_energy_wh
     return {"energy_wh": energy_wh, "transfer_energy_wh": transfer_wh}, not all(charges)
 

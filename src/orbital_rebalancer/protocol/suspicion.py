@@ -23,6 +23,7 @@ class KnownFailures(NamedTuple):
     suspects: BoolArray
     failed_links: ExpiringLinks
     dead_links: ExpiringLinks = ()
+    """Only for an epoch's first attempt, which may revive them."""
 
 
 def _map_parents(hops: RecordArray, kind: HopKind) -> dict[int, int]:
@@ -107,9 +108,6 @@ def infer_failures(
         is_omitted = source not in plan_parents and (was_silent or is_round)
         if is_omitted or (source in missing and was_silent and is_round):
             silent[source] = suspects[source] = True
-    for node in {node for link in known.dead_links for node in link[:2]} - plan_parents.keys():
-        if node < len(silent) and silent[node]:  # The plan may omit the link's witness too.
-            suspects[node] = True
     dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
     new_links = [
         hop[1:]
@@ -131,7 +129,15 @@ def infer_failures(
         if not is_link_blamed and missing.isdisjoint(path[1:]) and not known.suspects[path].any():
             suspects[path] = True
             new_links += links
+    revived = []
+    for first, second, _ in known.dead_links:
+        for witness, node in ((first, second), (second, first)) if second < len(silent) else ():
+            if witness in responders and (first, second) not in dead_links:
+                revived.append(node)
+            elif silent[node] and node not in plan_parents and not silent[witness]:
+                suspects[node] = True  # The plan may have omitted the witness too.
+    suspects[revived] = False  # A carrier shows that it runs, so it needs no probe.
     expiries_s = {link[:2]: link[2] for link in known.failed_links if link[:2] not in working_links}
     expiries_s |= {_order_ends(*link): schedule.deadline_s + LINK_AVOIDANCE_S for link in new_links}
     failed_links = tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))
-    return KnownFailures(silent, suspects, failed_links, known.dead_links)
+    return KnownFailures(silent, suspects, failed_links)

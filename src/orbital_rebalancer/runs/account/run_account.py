@@ -105,11 +105,11 @@ class RunAccount:
     @cached_property
     def energy_balance(self) -> EnergyBalance:
         reader = self._reader
-        plans = (record for record in reader.provisional.values() if isinstance(record, Plan))
+        plans = [record for record in reader.provisional.values() if isinstance(record, Plan)]
         return self.energy.compute_balance(
             self.mission_time_s,
             list_uncommitted_epochs(reader, self._world),
-            {plan.epoch: plan.schedule for plan in plans},
+            {plan.epoch: plan.schedule for plan in reversed(plans)},  # the first of each epoch
             sorted(load[1:] for load in reader.facts.list_bundle_loads().tolist()),
         )
 
