@@ -19,10 +19,11 @@ from planning.scheduling_worlds import (
 )
 
 from orbital_rebalancer.planning.cost_model import STOCK, select_trainers
-from orbital_rebalancer.planning.forecast import forecast_run, select_first_decision
+from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
+from orbital_rebalancer.planning.selection import select_first_decision
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.prediction.progress import ProgressState
 from orbital_rebalancer.runs.inputs import load_inputs

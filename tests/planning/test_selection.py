@@ -6,10 +6,11 @@ from planning.scheduling_worlds import build_planner, build_walker_case
 from planning.test_search import AUTO, SLOW_ARITHMETIC, WATER_ONLY_COUNTS, forecast_case
 
 from orbital_rebalancer.planning.explain import explain_plan
-from orbital_rebalancer.planning.forecast import forecast_run, select_first_decision
+from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.review import review_decision
 from orbital_rebalancer.planning.rollout import Rollout
+from orbital_rebalancer.planning.selection import select_first_decision
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 CHANGING_PAIRS = AUTO | {

@@ -13,10 +13,9 @@ from orbital_rebalancer.planning.forecast import (
     Forecast,
     forecast_candidate,
     forecast_run,
-    select_first_decision,
 )
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.selection import Candidate
+from orbital_rebalancer.planning.selection import Candidate, select_first_decision
 from orbital_rebalancer.planning.strategy import BASELINE_POLICIES
 
 CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)

@@ -15,7 +15,7 @@ from orbital_rebalancer.planning.move_details import MoveDetail, describe_transf
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT, Rollout
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.planning.selection import Candidate, Selection
+from orbital_rebalancer.planning.selection import Candidate, select_first_decision
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.progress import (
@@ -77,12 +77,6 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     limit: str
     """What keeps the run from finishing sooner by moving more. docs/planning.md lists them."""
     time_use: TimeUse
-
-
-def select_first_decision(planner: Planner, max_step_count: int = MAX_STEP_COUNT) -> Selection:
-    """Return the candidates of the run's first epoch. Raise InfeasibleError if it cannot start."""
-    snapshot = planner.build_initial_snapshot()
-    return Selection(planner, snapshot, planner.start_epoch(snapshot), False, max_step_count)
 
 
 def forecast_run(

@@ -1,13 +1,17 @@
 """Decides again when the job no longer keeps pace with the roll-out of its decision."""
 
+import math
 import time
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.selection import Selection
+from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT
+from orbital_rebalancer.planning.selection import Selection, select_first_decision
 from orbital_rebalancer.planning.strategy import is_search_blocking
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.schedule import PlannerInput
 
 if TYPE_CHECKING:
@@ -15,6 +19,8 @@ if TYPE_CHECKING:
 
 PACE_TOLERANCE = 1.25
 """A decision stands while the time and the rounds stay within this multiple of its forecast."""
+REVIEW_STEP_COUNT = 32
+"""Later roll-outs are coarser than the first, which is also the forecast."""
 MAX_LOST_SHARE = 0.5
 """A leader that loses this share of its time is compared with the best other one."""
 
@@ -47,9 +53,14 @@ def _decide(
 ) -> None:
     """Set state.pending_decision, and the time from which it applies."""
     started_s, has_lease = time.perf_counter(), snapshot.leader is not None
-    selection = Selection(planner, snapshot, state, is_leader_failing)
+    is_measured = planner.scenario.planner.planning_s == "measured"
+    if _is_initial(planner, snapshot, state) and not is_measured:
+        selection = select_first_decision(planner)
+    else:
+        step_count = MAX_STEP_COUNT if state.decision.search_s is None else REVIEW_STEP_COUNT
+        selection = Selection(planner, snapshot, state, is_leader_failing, step_count)
     state.pending_decision = decision = selection.build_decision()
-    if planner.scenario.planner.planning_s == "measured":
+    if is_measured:
         state.search_wall_s = time.perf_counter() - started_s
     state.pace = selection.best.pace
     if decision.path_rules.has_stock:
@@ -59,6 +70,17 @@ def _decide(
     is_deferred = not is_search_blocking(snapshot, state, decision.action.is_in_orbit)
     state.review_s = snapshot.time_s + is_deferred * planner.strategy.charge_search(
         state, has_lease
+    )
+
+
+def _is_initial(planner: "Planner", snapshot: PlannerInput, state: PlannerState) -> bool:
+    """Return whether a forecast starts from the same state, apart from the plans' sizes."""
+    if snapshot.time_s or state.decision.search_s is not None:
+        return False
+    initial = planner.build_initial_snapshot()
+    names = "range_counts", "has_trained", "unrestorable_counts"
+    return encode(replace(snapshot, **{name: getattr(initial, name) for name in names})) == encode(
+        initial
     )
 
 
@@ -74,13 +96,18 @@ def _measure_lateness(time_s: float, state: PlannerState) -> float:
 
 def _is_on_pace(planner: "Planner", snapshot: PlannerInput, state: PlannerState) -> bool:
     """Return whether the job still follows the roll-out of its decision."""
-    decision, done = state.decision, state.progress.progress - state.decision.progress
+    decision, progress = state.decision, state.progress.progress
     elapsed_s = snapshot.time_s - (decision.search_s or 0.0)
     delay_s = max(_measure_lateness(snapshot.time_s, state), state.pace.lost_s)
+    final_progress = decision.progress + decision.remaining_progress
+    needed_wh = (
+        TUNING.budget_margin * state.predict_remaining_share() * decision.outcome.training_wh
+    )
     return (
         snapshot.time_s < decision.expiry_s
-        and not planner.scenario.training.energy_budget_wh
         and snapshot.silent.sum() >= decision.suspect_count
-        and PACE_TOLERANCE * (elapsed_s - delay_s) >= elapsed_s
-        and done + state.remaining_progress <= PACE_TOLERANCE * decision.remaining_progress
+        and elapsed_s <= PACE_TOLERANCE * (elapsed_s - delay_s)
+        and progress + state.remaining_progress <= PACE_TOLERANCE * final_progress
+        and snapshot.spent_wh + needed_wh
+        <= (planner.scenario.training.energy_budget_wh or math.inf)
     )

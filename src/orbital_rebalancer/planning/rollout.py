@@ -22,9 +22,11 @@ from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
 from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.strides import Step, take_stride
+from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.imports import is_import_path
 
 if TYPE_CHECKING:
     from orbital_rebalancer.planning.planner import Planner
@@ -47,7 +49,7 @@ MAX_SATELLITE_STEP_COUNT = 60_000
 STEP_SATELLITE_SECONDS = 20_000
 """An epoch has one more step of work for each such product of its time and the satellites."""
 PATH_SEARCH_WORK = 20
-IDLE_STEP_WEIGHT = 0.25
+IDLE_STEP_WEIGHT = 0.5
 MAX_IDLE_STEP_COUNT = 2000
 """Steps for which the first round is awaited."""
 
@@ -204,6 +206,31 @@ class Rollout:
         counts = sum(step.sample_totals @ step.end.held_counts for step in self.steps)
         return float(np.mean(counts == 0))
 
+    def measure_data_loss(self) -> float:
+        """Return the share of the time that balanced data could at most have saved.
+
+        Each round keeps its size. An epoch without a round may be waiting for a class.
+        """
+        strategy, ideal_s = self.planner.strategy, 0.0
+        predictor = strategy.get_option(self.decision.action).predictor
+        for index, (schedule, end, epoch_count, totals) in enumerate(self.steps):
+            duration_s, class_count = end.time_s - schedule.start_s, end.held_counts.shape[1]
+            if schedule.recipe:
+                counts = np.full(
+                    end.held_counts.shape, end.held_counts.sum() / class_count / len(totals)
+                )
+                samples = np.asarray(totals[:, None] * np.full(class_count, 1 / class_count))
+                rounds = bind_held_counts(predictor, counts).predict_rounds(samples)
+                progress = (
+                    np.ptp(self.progresses[index : index + 2]) * self.decision.remaining_progress
+                )
+                ideal_s += duration_s * min(float(progress) * rounds / epoch_count, 1)
+            elif not len(schedule.hops):
+                ideal_s += duration_s * (
+                    schedule.leader is None
+                )  # a lease, or a gap between passes
+        return 1 - ideal_s / max(self.end_s - self.snapshots[0].time_s, 1e-9)
+
     def measure_pace(self, end_s: float) -> float:
         """Return the share of the progress in the later half of the time until end_s."""
         times_s = [snapshot.time_s for snapshot in self.snapshots]
@@ -249,6 +276,9 @@ class Rollout:
 
     def _choose_stride(self) -> float:
         planner, time_s = self.planner, self.snapshots[-1].time_s
+        has_spare_steps = 2 * self._count_spare_steps() > min(self._max_work, self._max_step_count)
+        if has_spare_steps and is_import_path(planner.scenario.planner.policy):
+            return 0.0  # The user's demand may change in every epoch.
         elapsed_s, count = (
             time_s - self.snapshots[0].time_s,
             min(STRIDE_COUNT, self._max_work / 2, self._max_step_count / 2),

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -266,12 +266,14 @@ class Selection:
             return ratio * ideal_s < decision.outcome.time_s
         if any(_is_far_behind(item, required, best) for item in self.candidates):
             return False
-        if required.is_priced and max(required.arrival_s, decision.outcome.time_s) < math.inf:
-            # Data explains the gain that the cost model sees, and perhaps a delay that it misses.
-            training_s = required.rollout.predict_training_end() - required.start_s
-            gain_s = max(training_s - USUAL_ESTIMATE_RATIO * decision.outcome.time_s, 0)
-            gain_s += decision.outcome.time_s - ideal_s
-            ideal_s = max(required.arrival_s - required.start_s - gain_s, ideal_s)
+        rival = best if best.is_in_orbit == required.is_in_orbit else required
+        if rival.is_priced and rival.arrival_s < math.inf:
+            rollout, action = rival.rollout, rival.proposal.decision.action
+            share = rollout.measure_data_loss()
+            if action.option_index != decision.ideal_action.option_index:
+                share = max(share, 1 - ideal_s / rival.proposal.decision.outcome.time_s)
+            gain_s = share * (rollout.predict_training_end() - rival.start_s)
+            ideal_s = max(rival.arrival_s - rival.start_s - gain_s, ideal_s)
         return ratio * ideal_s < best.arrival_s - best.start_s
 
     def _price_candidates(self) -> None:
@@ -280,7 +282,7 @@ class Selection:
         A move can be ruled out by a later roll-out, so those that it has ended get a second turn.
         """
         horizon_s = self._planner.scenario.training.horizon_s
-        for candidate in 2 * sorted(self.candidates, key=_get_estimate):
+        for candidate in 2 * sorted(self.candidates, key=_get_priority):
             best, rollout = self._find_best(), candidate.rollout
             limit_s = math.exp(min(best.cost - candidate.margin, 700)) if best else math.inf
             if candidate.is_priced or not (rollout.steps or self._may_win(candidate, limit_s)):
@@ -319,6 +321,17 @@ class Selection:
         )
 
 
+@lru_cache(maxsize=1)
+def _select_first(planner: "Planner", max_step_count: int) -> Selection:
+    snapshot = planner.build_initial_snapshot()
+    return Selection(planner, snapshot, planner.start_epoch(snapshot), False, max_step_count)
+
+
+def select_first_decision(planner: "Planner", max_step_count: int = MAX_STEP_COUNT) -> Selection:
+    """Return the selection that a run and its forecast share. It may raise InfeasibleError."""
+    return _select_first(planner, max_step_count)
+
+
 def _is_far_behind(floors: Candidate, required: Candidate, best: Candidate) -> bool:
     """Return whether the best floors for the leader of required have lost by far."""
     if not (floors.rollout.steps and floors.proposal.has_move and best.arrival_s < math.inf):
@@ -351,3 +364,8 @@ def _trains_faster(move: Candidate, unmoved: Rollout) -> bool:
 
 def _get_estimate(candidate: Candidate) -> float:
     return candidate.proposal.decision.outcome.time_s
+
+
+def _get_priority(candidate: Candidate) -> tuple[bool, float]:
+    """A stock comes first, because the cost model cannot estimate it."""
+    return not candidate.proposal.path.rules.has_stock, _get_estimate(candidate)

@@ -57,7 +57,8 @@ def take_stride(
     draft, is_repeatable = planner.sample_epoch(snapshot, state)
     epoch_s, has_round = draft.forest.deadline_s - start_s, len(draft.training) > 0
     # A wait for energy ends sooner than one for contacts.
-    is_repeatable &= has_round or draft.paused_satellite_s < epoch_s * world.satellite_count / 2
+    if not has_round and 2 * draft.paused_satellite_s > epoch_s * world.satellite_count:
+        stride_s /= 3
     stride_s = _limit_stride(world, snapshot, path, stride_s) * is_repeatable
     schedule = replace(
         draft.build_schedule(snapshot, PackedTransfers(FlowPlan())),

@@ -18,7 +18,11 @@ from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.finishing import verify_stores
-from orbital_rebalancer.runs.forecasts import discard_outdated_forecast, write_forecast
+from orbital_rebalancer.runs.forecasts import (
+    discard_outdated_forecast,
+    prepare_first_decision,
+    write_forecast,
+)
 from orbital_rebalancer.runs.job_setup import PreparedJob
 from orbital_rebalancer.runs.outputs import write_json
 from orbital_rebalancer.runs.results import write_results
@@ -68,7 +72,10 @@ def run_cluster(
         discard_outdated_forecast(job.scenario, directory)
         if host_index == 0 and not directory.forecast.exists():
             timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
-            run_forecast = partial(write_forecast, prepared.inputs, directory)
+            # With processes, the search instead overlaps the start of the satellites.
+            is_serial = is_fresh and log.deployment.engine == "in-process"
+            planner = prepare_first_decision(job.planner) if is_serial else None
+            run_forecast = partial(write_forecast, prepared.inputs, directory, planner)
             tasks.append(Task("the forecast", run_forecast, *timeouts_s))
             stack.callback(tasks[0].close)
         write_inventory = partial(verify_stores, job, log.deployment, directory)

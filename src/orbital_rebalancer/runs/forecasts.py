@@ -6,18 +6,21 @@ max_epoch_count for a large fleet, since it only estimates the resources.
 
 import gc
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_record
 from orbital_rebalancer.jobs.encoding import hash_constellation
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.registry import read_table_counts
+from orbital_rebalancer.planning.selection import select_first_decision
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.log import get_stopping_limits
@@ -85,20 +88,23 @@ def load_forecast_values(
     label_counts: IntArray,
     class_names: Sequence[str],
     profile: JobProfile,
+    prepared: Planner | None = None,
     **options: Any,
 ) -> _Values:
-    """Like load_forecast, for the result of select_values, whose name is part of the cache key."""
+    """Like load_forecast, for the result of select_values, whose name is part of the cache key.
+
+    prepared is the result of prepare_first_decision.
+    """
 
     def compute_summary() -> _Values:
         from orbital_rebalancer.planning.forecast import forecast_run
 
         retain_heap()
         gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
-        planner = Planner(scenario, world, label_counts, class_names, profile)
+        planner = prepared or Planner(scenario, world, label_counts, class_names, profile)
         return select_values(forecast_run(planner, **options))
 
-    planner = scenario.planner
-    if any(map(is_import_path, (planner.policy, planner.predictor, scenario.training.algorithm))):
+    if _has_user_code(scenario):
         return compute_summary()  # The user's code may read anything.
     satellite_names = world.node_names[: world.satellite_count]
     table_counts = read_table_counts(
@@ -123,11 +129,29 @@ def load_forecast_values(
     return summary
 
 
-def write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
+def prepare_first_decision(planner: object) -> Planner | None:
+    """Search once before the engine and the forecast are forked, unless that calls user code."""
+    if not isinstance(planner, Planner) or _has_user_code(planner.scenario):
+        return None
+    with suppress(InfeasibleError):  # The first epoch raises it again.
+        select_first_decision(planner)
+    return planner
+
+
+def _has_user_code(scenario: Scenario) -> bool:
+    names = scenario.planner.policy, scenario.planner.predictor, scenario.training.algorithm
+    return any(map(is_import_path, names))
+
+
+def write_forecast(
+    inputs: Inputs, directory: RunDirectory, prepared: Planner | None = None
+) -> None:
     """Predict the run from its initial state and present limits. Call it in a worker process."""
     scenario, world, label_counts = inputs.scenario, inputs.world, inputs.label_counts
     profile = read_profile(directory)
-    forecast = load_forecast(scenario, world, label_counts, inputs.class_names, profile)
+    forecast = load_forecast(
+        scenario, world, label_counts, inputs.class_names, profile, prepared=prepared
+    )
     values = {
         "ground_training_s": estimate_ground_training(scenario, world, label_counts, profile),
         "limits": get_stopping_limits(scenario.training),
