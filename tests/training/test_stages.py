@@ -171,7 +171,12 @@ def test_loaded_kernel_is_trained_whole():
 @pytest.mark.parametrize(
     ("name", "overrides", "expected"),
     [
-        ("patch_cnn", {"training.grow_kernels": True}, (*CROPS, Stage.TIED)),
+        ("patch_cnn", {}, (*CROPS, Stage.TIED)),
+        (
+            "patch_cnn",
+            {"training.algorithm": "soap", "training.grow_kernels": True},
+            (*CROPS, Stage.TIED),
+        ),
         ("conv_net", {"training.grow_kernels": True}, (Stage.TIED, Stage.DERIVATIVES)),
         ("mlp", {"training.grow_kernels": True}, ()),
         ("patch_cnn", {"training.grow_kernels": False}, ()),

@@ -30,7 +30,6 @@ from orbital_rebalancer.training.server_state import (
     get_scalar,
 )
 
-IS_ON_BY_DEFAULT = False
 MAX_COST_RATIO = 0.8
 """A stage is skipped if its sample costs more than this share of the next stage's."""
 CROP_STAGES = (Stage.SMALL_CROP, Stage.LARGE_CROP)
@@ -45,8 +44,8 @@ def list_stages(scenario: Scenario, layout: ParameterLayout) -> tuple[Stage, ...
     """Return the job's stages in the order of their release. The last is Stage.WHOLE."""
     stages = [Stage.WHOLE]
     setting = scenario.training.grow_kernels
-    is_on = IS_ON_BY_DEFAULT and not scenario.training.get_named_algorithm()
-    if (is_on if setting == "auto" else setting) and not layout.is_pretrained:
+    is_on = not scenario.training.get_named_algorithm() if setting == "auto" else setting
+    if is_on and not layout.is_pretrained:
         crop_stages = [crop.stage for crop in layout.crops]
         for stage in (Stage.DERIVATIVES, Stage.TIED, *reversed(crop_stages)):
             if stage in crop_stages and Stage.TIED not in stages:
