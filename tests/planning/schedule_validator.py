@@ -17,6 +17,7 @@ from orbital_rebalancer.records.arrays import (
 )
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.stages import get_stage_layout
 from orbital_rebalancer.training.trainer import build_trainer
 
 TOLERANCE_S = 1e-9
@@ -143,11 +144,15 @@ def validate_windows(world, schedule, down, up):
         assert end_s <= up[satellite]["start_s"]
 
 
-def validate_sizes(scenario, world, schedule, up, collected):
-    """A hop is charged its tensor and a plan or report, and training its recipe's arithmetic."""
+def build_layout(scenario, schedule):
     names = tuple(map(str, range(schedule.sample_counts.shape[1])))
     spec = TileSpec(names, scenario.data.tile_size, 3, (0.0,) * 3, (1.0,) * 3)
-    layout = build_trainer(scenario, spec).model.layout
+    return build_trainer(scenario, spec).model.layout
+
+
+def validate_sizes(scenario, world, schedule, up, collected):
+    """A hop is charged its tensor and a plan or report, and training its recipe's arithmetic."""
+    layout = build_layout(scenario, schedule)
     # An amendment does not name the recipe of its round.
     recipes = [schedule.recipe] if schedule.recipe else list_recipes(scenario, layout, world)
     costs = [
@@ -301,8 +306,13 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
         training.max_samples_per_round if is_auto else training.samples_per_round
     )
     model_arrivals_s = validate_model_hops(world, schedule)
+    pass_share = 1.0
+    if stage := schedule.get_recipe().stage:
+        layout = build_layout(scenario, schedule)
+        pass_share = get_stage_layout(layout, stage).sample_flops / layout.sample_flops
     for satellite, start_s, end_s in schedule.training.tolist():
-        assert end_s - start_s >= totals[satellite] / world.tiles_per_s[satellite] - TOLERANCE_S
+        work = pass_share * totals[satellite]
+        assert end_s - start_s >= work / world.tiles_per_s[satellite] - TOLERANCE_S
         assert model_arrivals_s[satellite] <= start_s
         assert all(hop["has_model"] for hop in get_path(world, up, satellite, "target"))
         arrival_s = get_arrival_s(world, get_path(world, up, satellite, "target")[-1])

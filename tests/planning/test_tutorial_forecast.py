@@ -1,6 +1,6 @@
 """Forecasts of the tutorial's split mesh, against the results of its runs.
 
-Those runs had faster processors than the tutorial, and no target for the recall.
+Those runs had faster processors than the tutorial, whole kernels, and no target for the recall.
 """
 
 from pathlib import Path
@@ -16,6 +16,7 @@ from orbital_rebalancer.scenario import loader
 def forecast_split_mesh(overrides):
     path = Path(loader.__file__).with_name("builtin.toml")
     overrides = {"training.tiles_per_s": 50, "training.target_class_recall": 0} | overrides
+    overrides["training.grow_kernels"] = False
     inputs = load_inputs(loader.load_scenario(path, overrides, ["split_mesh"]))
     return forecast_run(build_job(inputs, "forecast", inputs.profile).planner)
 
