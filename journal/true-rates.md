@@ -44,6 +44,8 @@ so that rounds stay short enough to notice the recovery.
 
 A parcel is simply late. A planned hop is not stretched: cut-through would shift every hop of its subtree, their debits, the tiles that
 share those links, and the deadline. It times out instead, the reports name the link's rate, and the next attempt is planned with that.
+At first the timeout also made the sender a suspect, so the round's amendment skipped it. The other end now marks a hop that cannot fit at the rate it
+measures. Excusing every timeout on a known slow link was rejected, since a hung satellite behind one would never be suspected.
 
 That alone left `ocean` 1.25 times slower when a tenth of the links and processors ran at half speed (seed 0, before sums were repaired). The known
 slow links were harmless. But contacts open all the time, and a new slow one cut off its subtree before any report had named it: rounds had 447 samples on average,

@@ -11,7 +11,7 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
+from orbital_rebalancer.records.arrays import NO_CARRIER, TOO_SLOW, HopKind
 from orbital_rebalancer.records.log import Commit, Lease, MissedHop, Plan
 from orbital_rebalancer.records.transfers import ROW_BITS
 
@@ -169,7 +169,8 @@ class FailureCheck:
         relays = np.where(is_unconfirmed[plan_parents], plan_parents, nodes)
         follows_missing = (relays != nodes) & is_missing[relays]
         is_unexplained = is_missing & ~_add_descendants(self._suspects | follows_missing, relays)
-        if dead_links := {tuple(sorted(hop[1:])) for hop in missed_hops if hop[0] == NO_CARRIER}:
+        blamed_hops = (hop for hop in missed_hops if hop[0] in (NO_CARRIER, TOO_SLOW))
+        if dead_links := {tuple(sorted(hop[1:])) for hop in blamed_hops}:
             is_unexplained &= ~(is_member & ~has_responded)[plan_parents]
             is_unexplained &= ~(_find_links(dead_links, plan_parents) & is_unconfirmed)
             is_unexplained &= ~_find_links(dead_links, reduce_parents)

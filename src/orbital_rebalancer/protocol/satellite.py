@@ -79,7 +79,7 @@ from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
 from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_end
-from orbital_rebalancer.records.arrays import DISPATCH, HOP, HopKind
+from orbital_rebalancer.records.arrays import DISPATCH, HOP, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.recipe import Recipe
@@ -641,11 +641,22 @@ class SatelliteMachine:
             if factors := (yield MeasureLinks(execution.reduce_hop.end_s)):
                 peers = (peer for peer in factors if not factors[peer] and peer != self.satellite)
                 execution.sum_relay.add_dead_links(list(peers))
+                execution.sum_relay.add_slow_links(self._list_late_peers(execution.part, factors))
             report = None
             if execution.part.is_collected:
                 report = yield from self._build_report(execution, factors)
             result.contribution = result.contribution and result.contribution.release_update()
             yield execution.sum_relay.build_report_send(report, update)
+
+    def _list_late_peers(self, part: Part, factors: dict[int, float]) -> list[int]:
+        """Return the other ends of the hops that do not fit at the measured rates."""
+        peers = set()
+        for hop in part.hops:
+            peer = hop.source if hop.target == self.satellite else hop.target
+            factor = None if hop.contact == LOOPBACK_CONTACT else factors.get(peer)
+            if factor and not self._config.is_link_open(hop._replace(bits=hop.bits / factor)):
+                peers.add(peer)
+        return sorted(peers)
 
     def _build_report(self, execution: Execution, factors: dict[int, float]) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite

@@ -18,7 +18,7 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.partial_sum import InboundSum, withdraw_updates
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, NO_CARRIER, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, NO_CARRIER, TOO_SLOW, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import MissedHop
 from orbital_rebalancer.records.updates import PackedUpdate
@@ -98,6 +98,11 @@ class SumRelay:
         """Name the peers from which this satellite senses no carrier."""
         if len(peers) <= MAX_DEAD_LINK_COUNT:
             self._missed_hops.update((NO_CARRIER, peer, self._hop.source) for peer in peers)
+
+    def add_slow_links(self, peers: list[int]) -> None:
+        """Name the peers whose link is too slow for one of this satellite's hops."""
+        if len(peers) <= MAX_DEAD_LINK_COUNT:
+            self._missed_hops.update((TOO_SLOW, peer, self._hop.source) for peer in peers)
 
     def remove_child(self, child: int) -> None:
         """Stop waiting for child, and name it in the report."""

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import BoolArray, RecordArray
-from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
+from orbital_rebalancer.records.arrays import NO_CARRIER, TOO_SLOW, HopKind
 from orbital_rebalancer.records.log import MissedHop
 from orbital_rebalancer.records.schedule import Schedule
 
@@ -108,7 +108,9 @@ def infer_failures(
         is_omitted = source not in plan_parents and (was_silent or is_round)
         if is_omitted or (source in missing and was_silent and is_round):
             silent[source] = suspects[source] = True
-    dead_links, nonresponders = _collect_dead_links(missed_hops), plan_parents.keys() - responders
+    # A link that is too slow explains a timeout as a dead one does, but later plans may use it.
+    dead_links = {_order_ends(*hop[1:]) for hop in missed_hops if hop[0] in (NO_CARRIER, TOO_SLOW)}
+    nonresponders = plan_parents.keys() - responders
     new_links = [
         hop[1:]
         for hop in missed_hops

@@ -37,6 +37,8 @@ class HopKind(IntEnum):
 
 NO_CARRIER = 127
 """Replaces the HopKind of a MissedHop: the target senses no carrier on an open contact."""
+TOO_SLOW = 126
+"""Likewise: the target measures a rate at which a planned hop of this link cannot end in time."""
 
 HOP = np.dtype(
     [

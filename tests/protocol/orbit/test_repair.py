@@ -192,3 +192,15 @@ def test_satellite_with_low_income_repairs_only_what_it_can_afford(
     cluster = run_lossy_job(build_mesh_job(tmp_path, **settings), [low_income, LINK_DROP])
     assert (3 in list_contributors(cluster)[0]) == is_repaired
     assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize(("factor", "first_contributors"), [(0.95, [0, 1, 2, 3]), (0.5, [0, 1, 2])])
+def test_slow_link_blames_nothing_and_its_update_is_late(job, factor, first_contributors):
+    """At half the rate, the update no longer fits into the first round's window."""
+    cluster = run_lossy_job(job, [build_rate_fault("slow_link", (3,), CUT_S, 9000, factor)])
+    first, *later = list_contributors(cluster)
+    assert first == first_contributors
+    assert later == [[0, 1, 2, 3]] * len(later) != []
+    commits = list_records(cluster, Commit)
+    assert not any(commit.get_suspects().any() or commit.failed_links for commit in commits)
+    assert get_violation_codes(cluster) == set()
