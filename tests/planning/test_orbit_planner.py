@@ -16,7 +16,9 @@ from planning.scheduling_worlds import (
 
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.proposals import Proposer
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
+from orbital_rebalancer.planning.timeline import build_timeline
 
 ORBIT_LEADER = {
     "training.aggregator": "orbit",
@@ -57,6 +59,33 @@ def test_lease_precedes_rounds_with_two_stable_standbys():
     assert {schedule.leader for schedule in rounds} == {lease.successor}
     assert {frozenset(schedule.standbys) for schedule in rounds} == {frozenset(rounds[0].standbys)}
     assert len(rounds[0].standbys) == 2
+
+
+def test_standby_is_not_cut_off_by_the_loss_of_its_leader():
+    """sat1 is the leader's nearest neighbor, but its link to the ring of the others has failed."""
+    pairs = [(0, 1), (1, 2), (0, 2), (0, 11), *((node, node + 1) for node in range(2, 11))]
+    _, world = build_table_world(12, connect_pairs(pairs))
+    snapshot = build_initial_snapshot(world, np.full((12, 3), 100))
+    standbys = [
+        choose_standbys(
+            world,
+            msgspec.structs.replace(snapshot, leader=0, failed_links=links),
+            1,
+            ~snapshot.silent,
+        )
+        for links in ((), ((1, 2),))
+    ]
+    assert standbys == [(1, 2), (2, 11)]
+
+
+@pytest.mark.parametrize("failure", [{"failed_links": ((0, 1),)}, {"silent": np.arange(3) == 1}])
+def test_leader_in_orbit_expects_a_failure_to_end(failure):
+    _, world = build_table_world(3, connect_pairs([(0, 1), (1, 2)]))
+    snapshot = build_initial_snapshot(world, np.full((3, 3), 100))
+    labels = build_timeline(
+        world, msgspec.structs.replace(snapshot, leader=0, **failure), 400, 4
+    ).labels
+    assert (labels[:, 0] == labels[:, 2]).tolist() == [False, True, True, True]
 
 
 def test_slow_processors_train_on_one_tile_with_little_overhead():

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.energy import sum_energy_wh
@@ -116,11 +117,19 @@ def _list_stations(world: World, contacts: Sequence[int]) -> list[int]:
     return [node for node in nodes if node >= world.satellite_count]
 
 
+def _uses_dead_link(world: World, route: Route, request: RouteRequest) -> bool:
+    dead_links = {link[:2] for link in request.dead_links if link[2] > request.ready_s}
+    rows = world.contacts.rows[[contact for contact, _ in route] if dead_links else []]
+    return any(tuple(sorted(ends)) in dead_links for ends in rows[["source", "target"]].tolist())
+
+
 def _choose_route(
     world: World, request: RouteRequest, bits: float, free_s: dict[int, float]
 ) -> Route:
     """Prefer the stations without avoided contacts, since a whole station may have failed."""
     route = find_route(world, request, bits, free_s)
+    if _uses_dead_link(world, route, request):  # It may be back, and the parcel does not wait.
+        route = find_route(world, request := replace(request, dead_links=()), bits, free_s)
     failed = _list_stations(world, request.avoided_contacts)
     failure_count = sum(map(failed.count, _list_stations(world, [hop[0] for hop in route])))
     if not failure_count:

@@ -59,7 +59,7 @@ def _compute_uplink_bits(
     """Return the smallest uplink capacity among groups for a prompt Grant after probe_s."""
     later = replace(snapshot, time_s=min(snapshot.time_s + probe_s, world.contacts.end_s))
     span_s, slot_count = UPLINK_SPAN_RATIO * probe_s, UPLINK_SPAN_RATIO * SLOT_COUNT
-    timeline = build_timeline(world, later, span_s, slot_count)
+    timeline = build_timeline(world, later, span_s, slot_count, is_lasting=True)
     bits = np.diff(timeline.bounds_s) @ timeline.uplink_bps
     return min(float(bits[is_member].sum()) for is_member in groups)
 
@@ -88,7 +88,8 @@ def review_isolation(
     span_s = min(max(FIRST_TIMEOUT_S, time_s / 4), float(world.energy.period_s.max()) / 4)
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     actual, nominal = (
-        build_timeline(world, item, span_s, SLOT_COUNT) for item in (snapshot, without_suspects)
+        build_timeline(world, item, span_s, SLOT_COUNT, is_lasting=True)
+        for item in (snapshot, without_suspects)
     )
     is_connected = _find_connected(actual, leader)
     is_unreachable = (snapshot.silent | _find_connected(nominal, leader)) & ~is_connected

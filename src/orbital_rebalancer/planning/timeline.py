@@ -11,6 +11,9 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.schedule import PlannerInput
 
+OUTAGE_S = 120.0
+"""A leader that has moved on no longer probes a suspect, which would cut its ring for ever."""
+
 
 class Timeline(NamedTuple):
     """A slot has the contacts that are open at its midpoint. Arrays are [slot, satellite]."""
@@ -36,14 +39,25 @@ class Timeline(NamedTuple):
 
 
 def build_timeline(
-    world: World, snapshot: PlannerInput, span_s: float, slot_count: int
+    world: World, snapshot: PlannerInput, span_s: float, slot_count: int, is_lasting: bool = False
 ) -> Timeline:
-    """Cover span_s from the snapshot on, without its suspects."""
+    """Cover span_s from the snapshot on.
+
+    A leader in orbit expects its suspects and failed links to be back after OUTAGE_S. With
+    is_lasting, and on the ground, suspects never come back and failed links are ignored.
+    """
     count, start_s = world.satellite_count, snapshot.time_s
     bounds_s = np.linspace(start_s, min(start_s + span_s, world.contacts.end_s), slot_count + 1)
     links = get_links(world, start_s, float(bounds_s[-1]))
     is_silent = np.pad(snapshot.silent, (0, len(world.node_names) - count))
-    links = links.select(~is_silent[links.source] & ~is_silent[links.target])
+    is_down = is_silent[links.source] | is_silent[links.target]
+    if is_lasting or snapshot.leader is None:
+        links = links.select(~is_down)
+    elif is_down.any() or snapshot.failed_links:
+        working = get_links(world, start_s, float(bounds_s[-1]), snapshot.failed_links)
+        is_down |= ~np.isin(links.contact, working.contact)
+        links = links._replace(start_s=np.maximum(links.start_s, is_down * (start_s + OUTAGE_S)))
+        links = links.select(links.start_s < links.end_s)
     firsts, stops = ((bounds_s[:-1] + bounds_s[1:]) / 2).searchsorted([links.start_s, links.end_s])
     rows = np.repeat(np.arange(len(firsts)), stops - firsts)
     offsets = count * (np.arange(len(rows)) + (stops - (stops - firsts).cumsum())[rows])

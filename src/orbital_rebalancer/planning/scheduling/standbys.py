@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
+from scipy.sparse.csgraph import connected_components, dijkstra
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.constellation.income import HOUR_S
@@ -75,6 +75,12 @@ def choose_standbys(
     if is_peer.sum() < min(MIN_COHORT_COUNT, max(count // 2, MIN_SMALL_COHORT_COUNT)):
         return ()
     is_redundant = (4 * snapshot.held_counts <= snapshot.held_counts[is_peer].sum(0)).all(1)
+    # A standby that only the leader links to the others would take over among a few satellites.
+    is_indirect = (links.source != snapshot.leader) & (links.target != snapshot.leader)
+    ends = links.source[is_indirect], links.target[is_indirect]
+    groups = connected_components(csr_array((links.rate_bps[is_indirect], ends), mesh.shape))[1]
+    group_sizes = np.bincount(groups)[groups] * is_peer
+    is_redundant &= 2 * group_sizes >= group_sizes.max()
     # A drained relay would refuse the sums, and the standby would take over without a failure.
     links = links.select(can_afford[links.target])
     mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
