@@ -125,6 +125,8 @@ class Audit:
             for checkpoint in record.checkpoints:
                 self._versions.append(checkpoint.model)
                 self._checkpoints.append((checkpoint, self._links[self._head_hash]))
+        elif isinstance(record, Lease) and record.is_rescue:
+            self.counts["rescuer_count"] += 1
         else:
             self._links[digest] = link = self._build_link(record)
             if isinstance(record, Lease) or link.leader is None:

@@ -87,6 +87,8 @@ class LogReplay:
         """By epoch, for the commits of the ground's chain."""
         self.deliveries: list[tuple[float, list[ChainState]]] = []
         """The time and the entries of each Delivery that commits any."""
+        self.rescues_s: dict[ChainState, float] = {}
+        """By committed head, when the ground first named a rescuer for it."""
         self.versions: list[Version] = []
         self.target_version: Version | None = None
         """The first version within the horizon that completes TARGET_VERSION_COUNT."""
@@ -218,6 +220,8 @@ class LogReplay:
         self.entry_epochs.append(parent.open_epoch or len(self.epochs) + 1)
         if isinstance(record, Delivery):
             self._add_delivery(record, parent)
+        elif isinstance(record, Lease) and record.is_rescue:
+            self._add_rescue(record, parent)
         elif suspends_lease(record, parent.lease is not None):
             self._extend_chain(record, parent)
         else:
@@ -235,6 +239,15 @@ class LogReplay:
                 f"{versioned_count}",
             )
         self.entry_terms.append(term)
+
+    def _add_rescue(self, lease: Lease, parent: ChainState) -> None:
+        is_open = parent.lease is not None and parent.lease.number == lease.number
+        if not (is_open and parent is self.head and lease.time_s >= self._ground_time_s):
+            phrase = (
+                f"it names a rescuer, but lease {lease.number} is not open at its head and time"
+            )
+            self._report_entry("leader-without-lease", phrase)
+        self.rescues_s.setdefault(parent, lease.time_s)
 
     def has_valid_fact_indices(self, fact: FactRecord) -> bool:
         """Whether the plans and satellites that fact refers to exist."""

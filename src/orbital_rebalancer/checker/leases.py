@@ -206,22 +206,21 @@ class LeaseCheck:
             self._bundles.report_absent("leader-without-state", message, start_s, time_s)
 
     def _check_rescue(self, succession: Succession, parent: ChainState, subject: str) -> None:
-        """A rescuer starts from a head that was committed when its Grant left, and its version."""
+        """A rescuer starts from the head for which the ground has logged one, and its version."""
         leader, time_s = succession.leader, succession.time_s
-        commits_s = [commit_s for commit_s, states in self._log.deliveries if states[-1] is parent]
-        commit_s = (
-            parent.time_s if isinstance(parent.record, Lease) else min(commits_s, default=math.inf)
-        )
-        if commit_s > time_s:
-            message = f"{subject}, but the ground has not committed the entry that it extends"
+        rescue_s = self._log.rescues_s.get(parent, math.inf)
+        if rescue_s > time_s:
+            message = (
+                f"{subject}, but the ground has named no rescuer for the entry that it extends"
+            )
             self._findings.add_violation("leader-without-lease", message)
         elif not any(
             item.kind == "Grant" and self._matches_head(item, lambda head: head is parent)
-            for item in self._list_receptions(leader, commit_s, time_s)
+            for item in self._list_receptions(leader, rescue_s, time_s)
         ):
             message = f"{subject}, before a Grant of the entry that it extends has reached it"
-            self._bundles.report_absent("leader-without-lease", message, commit_s, time_s)
-        elif not self._has_version(leader, parent.round_epoch, commit_s, time_s):
+            self._bundles.report_absent("leader-without-lease", message, rescue_s, time_s)
+        elif not self._has_version(leader, parent.round_epoch, rescue_s, time_s):
             message = f"{subject}, before the model of round {parent.round_count} has reached it"
             start_s = self._get_commit_time_s(parent.round_epoch)
             self._bundles.report_absent("leader-without-state", message, start_s, time_s)

@@ -68,6 +68,8 @@ class GroundLog:
         """Of this term's last attempt."""
         self._charged_until_s = -1.0
         """See BeginAttempt."""
+        self.rescue_s = -1.0
+        """The time of the last rescuer's Lease."""
         self.deferred_outage_s = 0.0
         """That of the last Commit, unless a Lease follows it."""
 
@@ -78,6 +80,8 @@ class GroundLog:
             self._faults.add_fact(entry.record)
             if self._faults.unscheduled:
                 self.stopping.note_unscheduled_fault()
+        if isinstance(entry.record, Lease) and entry.record.is_rescue:
+            self.rescue_s = entry.record.time_s
         if isinstance(entry.record, Limits):
             self.suspended_finish = None
         self.journal.add_entry(entry, payload)

@@ -58,6 +58,11 @@ def get_author(record: LogRecord) -> int | None:
     return record.leader if isinstance(record, Commit | Succession) else None
 
 
+def is_rescue(record: LogRecord) -> bool:
+    """Whether record adds a rescuer to the open lease, and so is no link of the chain."""
+    return isinstance(record, Lease) and record.is_rescue is True
+
+
 def suspends_lease(record: ChainRecord, is_leased: bool) -> bool:
     """Whether record is no link of the chain, so that an open lease can go on after it."""
     return is_leased and isinstance(record, Finish | Continuation) and record.format_version > 3
@@ -76,7 +81,7 @@ class ChainResolver:
     def add_entry(self, entry: ChainEntry) -> list[CommittedEntry]:
         """Return what entry commits, in chain order. A Delivery follows its entries."""
         record, digest = entry
-        if isinstance(record, Fact):
+        if isinstance(record, Fact) or is_rescue(record):
             return []
         if isinstance(record, Plan | Commit | Succession) and get_author(record) is not None:
             self.provisional[digest] = record

@@ -7,6 +7,7 @@ previous_hash is the SHA-256 of the payload of the preceding entry of the same c
 After a Lease, satellites lead. The time service records their entries, of every fork, as they are
 written. These are provisional until a Delivery commits them: records/chain.py separates the two.
 A Finish or Continuation during a lease is no link, so the leader's entries still extend the chain.
+Neither is the Lease of a rescuer.
 
 The entries of records/facts.py lie between these, and belong to no chain.
 
@@ -241,6 +242,8 @@ class Lease(msgspec.Struct, frozen=True, kw_only=True, tag="lease"):
     """Before format version 4, what the ending lease's bundles cost beyond its commits."""
     suspect: int | msgspec.UnsetType = msgspec.UNSET
     """The leader that has answered no probe. It is a suspect until it reports again."""
+    is_rescue: bool | msgspec.UnsetType = msgspec.UNSET
+    """If set, holder is only added to the open lease. The entry is then no link of the chain."""
 
 
 class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):

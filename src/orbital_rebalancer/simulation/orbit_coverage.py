@@ -26,7 +26,7 @@ def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -
         record = entry.record
         if isinstance(record, Succession):
             features.add(record.cause)
-        elif isinstance(record, Lease) and record.reason in LEASE_ENDS:
+        elif isinstance(record, Lease) and record.holder is None and record.reason in LEASE_ENDS:
             features.add(LEASE_ENDS[record.reason])
         elif isinstance(record, Finish):
             features.add(f"finish_{record.status}")

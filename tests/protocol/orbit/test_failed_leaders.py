@@ -35,7 +35,9 @@ def list_station_rows(station, satellites, rate_bps=1e9):
 
 
 def list_holders(cluster):
-    return [lease.holder for lease in list_records(cluster, Lease) if lease.holder is not None]
+    """Return the holder of each lease, without its rescuers."""
+    leases = list_records(cluster, Lease)
+    return [lease.holder for lease in leases if lease.holder is not None and not lease.is_rescue]
 
 
 def list_returns(cluster):

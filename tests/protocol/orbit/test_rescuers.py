@@ -23,12 +23,13 @@ from protocol.orbit.test_failed_leaders import (
     write_rows,
 )
 
+from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.orbit import lease_manager, tenure
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.chain import ChainResolver
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
-from orbital_rebalancer.records.log import Commit, Succession
+from orbital_rebalancer.records.log import Commit, Lease, Succession
 
 LEADER_CRASH = build_fault("crash", (0,), 45, 9000)
 UPLINK_S = 160
@@ -203,6 +204,15 @@ def test_checker_rejects_a_rescuer_without_a_grant_or_a_model(tmp_path):
         if not (type(event) is ParcelSent and event.kind == "Report" and event.target == 3)
     ]
     assert "leader-without-state" in get_violation_codes(cluster)
+
+
+def test_checker_rejects_a_rescuer_under_a_second_lease_number(job, monkeypatch):
+    @wrap_function(monkeypatch, GroundLog, "append_record")
+    def raise_number(original, log, record):
+        is_rescue = isinstance(record, Lease) and record.is_rescue
+        return original(log, replace(record, number=2) if is_rescue else record)
+
+    assert "leader-without-lease" in get_violation_codes(run_job(job, [LEADER_CRASH]))
 
 
 def test_checker_rejects_a_rescuer_that_starts_from_an_uncommitted_entry(job, monkeypatch):

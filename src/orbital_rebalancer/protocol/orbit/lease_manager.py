@@ -409,6 +409,10 @@ class LeaseManager:
         state, time_s = self._state, self._courier.time_s
         has_answered = state.supply is not None and state.supply.has_answered
         if state.rescuer is not None:
+            if self._log.rescue_s != time_s:  # a new coordinator may repeat the call
+                lease = self._build_lease(state.rescuer, time_s, SILENCE_REASON)
+                lease = replace(lease, number=state.number, suspect=msgspec.UNSET, is_rescue=True)
+                yield from self._log.append_record(lease)
             state.rescue_count += 1
             self._note_obstacle((yield from self._grants.send_grant(state.rescuer)))
         elif not state.is_probed:
@@ -454,9 +458,12 @@ class LeaseManager:
         yield from self._append_lease(None, self._courier.time_s, reason)
 
     def _append_lease(self, holder: int | None, time_s: float, reason: str) -> Effects[None]:
+        return self._log.append_record(self._build_lease(holder, time_s, reason))
+
+    def _build_lease(self, holder: int | None, time_s: float, reason: str) -> Lease:
         committed, state = self._log.committed, self._state
         suspect = state.leader if state.last_leader is None else state.last_leader
-        lease = Lease(
+        return Lease(
             previous_hash=self._log.head_hash,
             number=committed.lease + 1,
             holder=holder,
@@ -466,7 +473,6 @@ class LeaseManager:
             reason=reason,
             suspect=suspect if reason == SILENCE_REASON else msgspec.UNSET,
         )
-        yield from self._log.append_record(lease)
 
     def _answer_leader(self, leader: int) -> Effects[None]:
         """A routine answer only informs the leader, so those get MESSAGE_BUDGET_SHARE at most."""
