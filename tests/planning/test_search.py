@@ -36,7 +36,10 @@ AUTO = {
     "training.min_participation": "auto",
 }
 GROUND = AUTO | {"training.aggregator": "ground"}
-SLOW_ARITHMETIC = GROUND | {"training.tiles_per_s": 0.5, "training.target_accuracy": 0.88}
+WHOLE_MODEL = {"training.grow_kernels": False}
+SLOW_ARITHMETIC = (
+    GROUND | WHOLE_MODEL | {"training.tiles_per_s": 0.5, "training.target_accuracy": 0.88}
+)
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 IS_WATER_ONLY = np.arange(60) % 4 > 0
 WATER_ONLY_COUNTS = np.where(IS_WATER_ONLY[:, None], 20000 * (np.arange(10) == 9), 2000)
@@ -234,7 +237,7 @@ def test_a_fixed_policy_gets_the_sooner_aggregator_if_ground_rounds_would_outlas
         "ground.rate_bps": 5e6,
         "ground.uplink_rate_bps": 100e3,
         "ground.terminal_count": 1,
-    }
+    } | WHOLE_MODEL
     times_s = {}
     for aggregator in "auto", "ground", "orbit":
         inputs = load_inputs(load_scenario(None, overrides | {"training.aggregator": aggregator}))
