@@ -77,6 +77,13 @@ CASES = {
     "orbit": (ORBIT_SETTINGS, ["40,crash,leader,30", "90,wipe_live_disk,sat3,"]),
     "bursts": (BURSTS | {"training.horizon_s": 400}, []),
     "orbit_bursts": (ORBIT_SETTINGS | BURSTS | {"training.horizon_s": 400}, []),
+    "repair": (
+        ORBIT_SETTINGS
+        | {"planner.policy": "full", "training.min_participation": 0.3, "training.horizon_s": 300}
+        | {"faults.contact_failure_share": 0.15, "faults.burst_s": 60}
+        | {"training.target_accuracy": 0.9},
+        [],
+    ),
     "budget": (ORBIT_SETTINGS | {"training.energy_budget_wh": 15}, []),
     "batched_steps": (SMALL_STEPS | {"training.samples_per_round": 1}, []),
     "batched_steps_with_faults": (
@@ -158,6 +165,7 @@ def test_engines_give_the_same_summary(start_engine, tmp_path, case):
     assert (summary["corrupted_update_count"] > 0) == ("true_world" in case)
     assert (summary["min_reserve_margin_wh"] < 1e-6) == ("true_world" in case)
     assert ("energy_budget_wh" in summary["reason"]) == (case == "budget")
+    assert summary["amendment_count"] or case != "repair"
     tables = [(tmp_path / engine / "transfers.csv").read_text() for engine in ENGINES]
     assert tables[0] == tables[1]
 
