@@ -15,6 +15,7 @@ from orbit_support import (
 )
 from protocol.orbit.test_failed_leaders import list_parcels, list_successions
 
+from orbital_rebalancer.planning.leadership import build_idle_schedule
 from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
 from orbital_rebalancer.records.log import Commit, Plan
 
@@ -54,6 +55,27 @@ def test_standby_that_takes_over_recruits_only_once_the_ground_has_committed_it(
     schedules = list_schedules(run_job(job, faults, standbys=(1, 2)), 1)
     assert 70 < min(item.start_s for item in schedules if item.standbys) < 120
     assert schedules[0].start_s < 30
+
+
+def test_standby_that_takes_over_plans_without_its_leader_and_soon_has_a_standby(job):
+    schedules = list_schedules(
+        run_job(job, [build_fault("crash", (0,), 115, 9000)], standbys=(1, 2)), 1
+    )
+    assert 0 not in schedules[0].training["satellite"]
+    assert next(item.start_s for item in schedules if item.standbys) < schedules[0].start_s + 25
+
+
+def test_second_standby_is_dismissed_although_no_plan_reaches_it(job, monkeypatch):
+    planner = ScriptedPlanner(job.planner, standbys=(1, 2))
+
+    @wrap_function(monkeypatch, planner, "schedule_epoch")
+    def plan_no_hops(original, snapshot):
+        return build_idle_schedule(snapshot, 20) if snapshot.leader == 1 else original(snapshot)
+
+    cluster = build_cluster(job, [NO_GROUND, build_fault("crash", (0,), 15, 9000)], planner)
+    while cluster.run_step():
+        pass
+    assert list_successions(cluster) == [(0, "lease"), (1, "takeover")]
 
 
 def test_standby_is_replaced_once_it_has_resigned(job, monkeypatch):

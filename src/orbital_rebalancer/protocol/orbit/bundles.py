@@ -78,6 +78,8 @@ class Grant(Bundle, frozen=True, kw_only=True):
     """Counts the rescuers of this lease. It is 0 for its holder."""
     probation_end_s: float = 0.0
     """A rescuer sends no report until then, since one would end the silent leader's fork."""
+    suspects: tuple[int, ...] = ()
+    """The leaders and holders that have not answered the ground."""
 
 
 class ModelRequest(Bundle, frozen=True, kw_only=True):
@@ -174,6 +176,8 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     """The energy of the reports since the last notice, on their planned routes."""
     probation_end_s: float = 0.0
     """See Grant."""
+    heartbeat_s: float = 0.0
+    """The planned arrival of the last heartbeat."""
     branch: tuple[bytes, bytes] | None = None
     """The digests of the last two entries between which another fork may have parted."""
 
@@ -196,6 +200,8 @@ class Replication(Bundle, frozen=True, kw_only=True):
     """See Appointment.first_epoch."""
     leader: int | None = None
     """In a dismissal, the destination of the Resignation."""
+    later_standbys: dict[int, int] = {}
+    """By standby, the appointment of each one that would take over after the receiver."""
     parent_hash: bytes = b""
     entries: list[tuple[bytes, bytes]] = []
     notice: Notice | None = None

@@ -300,6 +300,7 @@ class GrantSender:
             notice=self._outbox.build_notice(),
             rescue_count=state.rescue_count,
             probation_end_s=state.probation_end_s,
+            suspects=tuple(state.suspects),
         )
 
     def _post_grant(self, grant: Grant, routing: Routing) -> None:

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace as replace_fields
 
+import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
@@ -97,7 +98,7 @@ class OrbitLeader:
         is_live = apply_notice(replica, notice)
         outbox.spending.note_answer()
         if is_live and replica.notice.expiry_s > replica.notice.time_s:
-            tenure.roles.release_roles(replica.notice.epoch)
+            tenure.roles.release_roles(replica.notice.epoch, {item[0] for item in replica.tail})
             if notice.needs_reply and tenure.lease_return:
                 yield from outbox.answer_final_probe(tenure.lease_return)
             elif notice.needs_reply:
@@ -145,7 +146,7 @@ class OrbitLeader:
             tenure.due_s = free_s
             return True
         interrupted = get_open_plan(replica) if replica.has_open_plan else None
-        yield from self._begin_tenure(plan, call.epoch)
+        yield from self._begin_tenure(plan)
         if interrupted is not None and interrupted.schedule.leader == self._satellite:
             return (yield from self._count_interruption(interrupted))
         yield from self._outbox.measure_checkpoint()
@@ -223,11 +224,10 @@ class OrbitLeader:
         yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
         self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
 
-    def _begin_tenure(self, plan: Plan | None, epoch: int) -> Effects[None]:
+    def _begin_tenure(self, plan: Plan | None) -> Effects[None]:
         """Bring the chain to the present, if another satellite led or this one was down.
 
         plan is the journaled one. If an earlier release wrote it, its Succession keeps its hash.
-        epoch is that of the next plan.
         """
         base_hash, entry_count = self._replica.head_hash, len(self._replica.tail)
         if was_interrupted := self._replica.has_open_plan:
@@ -248,7 +248,8 @@ class OrbitLeader:
             yield from self._append_record(succession)
             intended = {"lease": state.lease_holder, "handover": state.successor}
             if intended.get(succession.cause) != self._satellite:
-                self._tenure.follows_outage, self._tenure.roles.succession_epoch = True, epoch
+                self._tenure.follows_outage = True
+                self._tenure.roles.succession = self._replica.head_hash
                 self._tenure.downlink.branch = base_hash, self._replica.tail[entry_count][0]
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
@@ -264,6 +265,12 @@ class OrbitLeader:
         replica, scenario, spending = self._replica, self._config.scenario, self._outbox.spending
         state = replace_fields(replica.state, epoch=epoch - 1)
         snapshot = replace(self._build_snapshot(state), follows_outage=self._tenure.follows_outage)
+        if predecessors := set(self._tenure.predecessors) - {self._satellite}:
+            is_replaced = np.isin(np.arange(len(state.silent)), list(predecessors))
+            unconfirmed = tuple(node for node in snapshot.unconfirmed if node not in predecessors)
+            snapshot = replace(
+                snapshot, silent=snapshot.silent | is_replaced, unconfirmed=unconfirmed
+            )
         if spending.has_budget:
             snapshot = replace(
                 snapshot, spent_wh=spending.spent_wh + spending.estimate_reserve_wh()
@@ -319,7 +326,8 @@ class OrbitLeader:
         append_entry(replica, payload)
         takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
         tenure.due_s, self.last_sum = schedule.deadline_s, b""
-        tenure.epoch_s, tenure.follows_outage = schedule.deadline_s - schedule.start_s, False
+        tenure.epoch_s = schedule.deadline_s - schedule.start_s
+        tenure.follows_outage, tenure.predecessors = False, ()
         next_state = replace_fields(
             state.apply_commit(plan, self._complete_commit(predicted)),
             round_count=state.round_count + bool(len(schedule.training)),
@@ -400,7 +408,7 @@ class OrbitLeader:
             tenure.first_rival = notice.epoch, tenure.due_s
         # A rival with an older notice may be abandoned, which this fork's plans will tell it.
         min_deadline_s = tenure.first_rival[1] + tenure.epoch_s + RIVAL_TIMEOUT_S
-        is_outranked = tenure.roles.succession_epoch or any(
+        is_outranked = tenure.roles.succession or any(
             item.rank[1] >= notice.epoch or item.deadline_s > min_deadline_s for item in greater
         )
         return "outranked" if is_outranked else None

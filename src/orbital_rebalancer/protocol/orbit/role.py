@@ -87,6 +87,8 @@ class RoleState(msgspec.Struct):
     """(lease, rescue_count) of the last Grant with which it has led."""
     takeover_epoch: int = -1
     """The value of epoch at its last takeover. That has used up every earlier appointment."""
+    later_standbys: dict[int, int] = {}
+    """Of the last Replication."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -292,9 +294,25 @@ class OrbitRole:
             self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
             self._keep_handover(state.mailbox.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
-            state.tenure, state.takeover_epoch = Tenure(due_s=time_s, cause="takeover"), state.epoch
+            yield from self._take_over(replica)
         else:  # it was dismissed, or was down at its turn
             self._drop_replica()
+
+    def _take_over(self, replica: Replica) -> Effects[None]:
+        """Dismiss the later standbys at once, since the first plan may not reach them in time."""
+        state, courier = self._state, self._courier
+        leader = get_open_plan(replica).schedule.leader if replica.has_open_plan else None
+        predecessors = () if leader is None else (leader,)
+        state.tenure = Tenure(due_s=courier.time_s, cause="takeover", predecessors=predecessors)
+        state.takeover_epoch = state.epoch
+        for standby, appointment in state.later_standbys.items():
+            epoch = max(state.epoch, self._member.account.epoch if self._member.account else 0)
+            dismissal = Replication(
+                lease=replica.notice.lease, epoch=epoch, appointment=appointment
+            )
+            request = courier.build_request(standby, dismissal, replica.state)
+            request = replace(request, suspects=(*request.suspects, *predecessors))
+            courier.post_bundle(standby, dismissal, (yield from courier.route_request(request)))
 
     def _keep_handover(self, posted: list[Parcel]) -> None:
         """Copy the handover among posted, if it has several parcels, since relays may lack some."""
@@ -393,6 +411,7 @@ class OrbitRole:
         expiry_s = min(grant.notice.expiry_s, compute_expiry_s(self._config.energy, time_s))
         self._replica = Replica(state=committed, notice=replace(grant.notice, expiry_s=expiry_s))
         state.tenure = Tenure(due_s=time_s, cause="rescue" if grant.rescue_count else "lease")
+        state.tenure.predecessors = grant.suspects
         state.tenure.downlink.probation_end_s = grant.probation_end_s
         state.grant, state.used_grant = None, (grant.lease, grant.rescue_count)
         return True
@@ -422,6 +441,7 @@ class OrbitRole:
             )
             routing = yield from courier.route_bundle(bundle.leader, answer)
             courier.post_bundle(bundle.leader, answer, routing)
+        state.later_standbys = bundle.later_standbys
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
         else:

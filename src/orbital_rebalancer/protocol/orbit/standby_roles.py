@@ -23,14 +23,19 @@ class StandbyRoles(msgspec.Struct):
     appointed: dict[int, Appointment] = {}
     dismissed: dict[int, Appointment] = {}
     """Both are by satellite. A dismissed one has not resigned yet, and may have taken over."""
-    succession_epoch: int = 0
-    """Unless 0, another fork may hold the roles until the ground has committed this epoch."""
+    succession: bytes = b""
+    """The digest of a Succession. Another fork may hold the roles until that is committed."""
+
+    @property
+    def awaits_commit(self) -> bool:
+        """Whether a notice could free a role."""
+        return bool(self.succession or self.dismissed)
 
     def select_standbys(self, candidates: tuple[int, ...]) -> tuple[int, ...]:
         """Return the candidates that have a role, and the first others that find a vacant one."""
         vacancy_count = STANDBY_COUNT - len(self.appointed) - len(self.dismissed)
         others = [node for node in candidates if node not in self.appointed | self.dismissed]
-        recruits = [] if self.succession_epoch else others[: max(vacancy_count, 0)]
+        recruits = [] if self.succession else others[: max(vacancy_count, 0)]
         return tuple(node for node in candidates if node in self.appointed or node in recruits)
 
     def get_first_epoch(self, standby: int, epoch: int) -> int:
@@ -48,10 +53,10 @@ class StandbyRoles(msgspec.Struct):
         if standby in self.dismissed and self.dismissed[standby].first_epoch == first_epoch:
             del self.dismissed[standby]
 
-    def release_roles(self, delivered_epoch: int) -> None:
+    def release_roles(self, delivered_epoch: int, uncommitted: set[bytes]) -> None:
         """The ground has committed this fork up to delivered_epoch, which ends earlier branches."""
         self.dismissed = {
             node: item for node, item in self.dismissed.items() if item.last_epoch > delivered_epoch
         }
-        if self.succession_epoch <= delivered_epoch:
-            self.succession_epoch = 0
+        if self.succession not in uncommitted:
+            self.succession = b""

@@ -31,6 +31,7 @@ from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
     MESSAGE_BUDGET_SHARE,
+    MIN_HEARTBEAT_INTERVAL_S,
 )
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -96,7 +97,8 @@ class Tenure(msgspec.Struct, kw_only=True):
     interruption_count: int = 0
     """The consecutive epochs during which this leader has failed."""
     follows_outage: bool = False
-    """See PlannerInput. It holds until the next epoch has run."""
+    predecessors: tuple[int, ...] = ()
+    """See PlannerInput, and the satellites that it replaces. Both hold for its first plan."""
     shortfalls_wh: dict[int, float] = {}
     """What the last reports say is missing from the estimated levels."""
     bundle_energy_wh: float = 0.0
@@ -153,7 +155,7 @@ class LeaderOutbox:
         heartbeat = Heartbeat(
             lease=self._lease, leader=leader, next_arrival_s=arrival_s, branch=downlink.branch
         )
-        arrival_s = yield from self._send_bundle(self._ground, heartbeat)
+        downlink.heartbeat_s = arrival_s = yield from self._send_bundle(self._ground, heartbeat)
         if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
             downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
 
@@ -175,9 +177,15 @@ class LeaderOutbox:
         yield from self._send_bundle(self._ground, heartbeat)
 
     def renew_heartbeat(self, busy_until_s: float) -> Effects[bool]:
-        """Send a heartbeat if the ground expects one before busy_until_s. Return whether so."""
-        sender, send_s = self._tenure.downlink.next_heartbeat or (None, 0.0)
-        if is_due := sender != self._courier.node or send_s < busy_until_s:
+        """Send a heartbeat if the ground expects one before busy_until_s. Return whether so.
+
+        A leader that lacks a standby's role also sends one as soon as a new notice could free it.
+        """
+        tenure, time_s = self._tenure, self._courier.time_s
+        sender, send_s = tenure.downlink.next_heartbeat or (None, 0.0)
+        has_waited = time_s >= tenure.downlink.heartbeat_s + MIN_HEARTBEAT_INTERVAL_S
+        needs_notice = tenure.roles.awaits_commit and has_waited
+        if is_due := sender != self._courier.node or send_s < busy_until_s or needs_notice:
             yield from self.send_heartbeat(self._courier.node, busy_until_s)
         return is_due
 
@@ -378,13 +386,17 @@ class LeaderOutbox:
         replica, tenure, deadline_s = self._replica, self._tenure, plan.schedule.deadline_s
         yield from self.dismiss_standbys(plan.epoch, plan.schedule.standbys)
         takeovers_s, takeover_s, tenure.standby_wh = {}, deadline_s, 0.0
+        appointments = {
+            node: tenure.roles.get_first_epoch(node, plan.epoch) for node in plan.schedule.standbys
+        }
         for standby in plan.schedule.standbys:
             parent_hash, state_arrival_s = tenure.standbys.pop(standby, (b"", 0.0))
             bundle = Replication(
                 lease=self._lease,
                 epoch=plan.epoch,
                 takeover_s=takeover_s,
-                appointment=tenure.roles.get_first_epoch(standby, plan.epoch),
+                appointment=appointments.pop(standby),
+                later_standbys=dict(appointments),
             )
             if (entries := replica.list_entries_after(parent_hash)) is None:
                 bundle = replace(
