@@ -13,6 +13,7 @@ from orbit_support import (
     get_violation_codes,
     list_records,
     wrap_function,
+    write_contacts,
 )
 
 from orbital_rebalancer.records.log import Finish, Plan
@@ -101,6 +102,14 @@ def test_later_crashes_of_satellites_without_a_second_copy_are_not_awaited(tmp_p
     ]
     committed = run_to_target(tmp_path, faults, **settings).leader.committed
     assert 200 < committed.time_s < 400
+
+
+def test_polling_goes_on_beside_a_restoration_that_spans_epochs(tmp_path):
+    """The source of that open transfer is a station."""
+    settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,5e6"]) | {"data.tile_bytes": 2e8}
+    settings |= {"data.tiles_per_satellite": 10, "training.samples_per_round": 4}
+    cluster = run_to_target(tmp_path, [build_fault("wipe_disk", (1,), 5, 5)], **settings)
+    assert_all_tiles_are_held(cluster)
 
 
 def test_polling_ends_at_the_restoration_timeout(tmp_path):

@@ -38,9 +38,11 @@ def _format_unrestored_reason(missing_count: int, cause: str) -> str:
 
 def _find_replaceable(committed: CommittedState) -> BoolArray:
     """Return the owners of tiles of which the archive or another satellite has a copy."""
+    if committed.has_archive:
+        return np.ones_like(committed.silent)
     owners = find_new_owners(committed.ownership, committed.retained)
     owners[committed.ledger.transfers.rows["source"]] = True
-    return owners | committed.has_archive
+    return owners
 
 
 class StoppingRule:
