@@ -1,0 +1,121 @@
+# Kernels that grow during training
+
+**Problem.** Nine tenths of the reference job were arithmetic: 598 samples of 10 s in each of about 75 rounds. A study of
+about twenty ideas found one large gain. If a kernel is a fixed filter times a matrix over the channels, a sample costs 36% in
+`patch_cnn` and 17% in `conv_net`, and EuroSAT needs no more rounds. The study released the taps at fixed times, which fit one job.
+
+Unless they are called real, the figures below are link-free trials on tuning seeds, with 600 samples a round and the charges
+of `examples/orbit.toml`. Times are geometric means.
+
+## Representation
+
+| Option | Verdict |
+|---|---|
+| The server keeps the whole model, and projects for each broadcast | Nothing else would change, but a handover would ship the whole model's state. |
+| The server's state is in the stage's coordinates | Chosen. Only evaluation and export expand it. Handovers, standbys and checkpoints shrink too. |
+| A second module with other layers | It would lose the user's hooks, and could not serve any module that builds its own graph. |
+| The layer's `_conv_forward` is replaced during a call | Chosen. The stage's matrix occupies the start of the kernel's own tensor, so any other reader of that tensor changes the logits, and the verification sees it. |
+
+A stage is a `ParameterLayout`, so the codecs, algorithms and charges needed no change. `Recipe.stage` selects it, and the server's step
+converts a state that is in another stage. A standby, a fork or a resumed leader therefore needs no further message.
+
+The projection keeps each kernel's sum and first moments. That undoes the expansion exactly, and turns the He initialization of
+a kernel into that of a matrix, so version 0 stays the user's own.
+
+The conversion at a release takes about six operations for each value of three vectors, once for the broadcast and once for the step.
+It is not charged. That is about 20 ms in the reference job, which never releases its kernels.
+
+## When to release
+
+Balanced validation accuracy of seed 1:
+
+| Job | Stages | Round 40 | 100 | 200 | 350 |
+|---|---|---|---|---|---|
+| EuroSAT, `patch_cnn` | Whole | 0.860 | 0.890 | 0.915 | 0.925 |
+| | Tied | 0.868 | 0.902 | 0.918 | 0.929 |
+| | Tied, and whole from round 30 | 0.860 | 0.899 | 0.911 | 0.921 |
+| EuroSAT, `conv_net` | Whole | 0.841 | 0.887 | 0.915 | 0.932 |
+| | Tied | 0.849 | 0.898 | 0.912 | 0.921 |
+| | Tied, and derivatives from round 100 | 0.849 | 0.897 | 0.922 | 0.932 |
+| Fashion-MNIST, `conv_net` | Whole | 0.819 | 0.844 | 0.856 | |
+| | Tied | 0.741 | 0.787 | 0.818 | |
+| | Tied, and derivatives from round 40 | 0.741 | 0.831 | 0.852 | |
+| | Tied, and derivatives from round 100 | 0.741 | 0.788 | 0.844 | |
+| UC Merced, `conv_net` | Whole | 0.745 | 0.787 | 0.815 | |
+| | Tied | 0.662 | 0.741 | 0.755 | |
+
+`patch_cnn` never needs its taps on EuroSAT, so the study's release after 450 s would have wasted most of the gain at higher targets.
+
+**A wrong guess.** The training loss seemed the best signal, because a leader in orbit always has it. With replay it flattens near 0.53
+in every stage, and it knows nothing of the target.
+
+The rule fits a tangent to the recent accuracies over the log of the training. Training is counted in rounds without gradient noise, so
+small rounds and rounds with few classes count little. The distance is the log ratio at which the tangent reaches the target.
+From round 24 on, it had these ranges in the tied stage:
+
+| Job | Target | Distance | The tied model reaches it |
+|---|---|---|---|
+| EuroSAT, `patch_cnn` | 0.88; 0.925 | Up to 0.51; 0.50 to 0.72 | Yes |
+| EuroSAT, `conv_net` | 0.90; 0.92 | Up to 0.69; 0.38 to 0.79 | Yes |
+| Fashion-MNIST, `patch_cnn` | 0.73 | Up to 0.74 | Yes |
+| Fashion-MNIST, `patch_cnn` | 0.76 | 0.71 to 1.15 | Not in 220 rounds |
+| Fashion-MNIST, `conv_net` | 0.85 | 0.92 to 1.46 | Not in 220 rounds |
+| UC Merced, `conv_net` | 0.78 | 0.61 to 1.06 | Not in 200 rounds |
+
+A stage that takes 42% of the next one's time is released above 0.9. The limit falls to 0 as that share rises to 90%, because a stage
+that saves no time can only delay the target. The planner estimates the share from each round's own hops and training times.
+The target of 0.78 on UC Merced was fixed from the whole model's curve, before any tied `conv_net` had been trained on it.
+
+| Job | Seeds | Whole (s) | With the rule (s) | Released in round |
+|---|---|---|---|---|
+| Fashion-MNIST, `conv_net` to 0.85 | 2 and 3 | 1,800 | 586 | 28 and 32 |
+| UC Merced, `conv_net` to 0.78 | 2 to 4 | 885 | 361 | 28 in one seed |
+| Fashion-MNIST, `patch_cnn` to 0.76 | 2 to 6 | 2,180 | 2,312 | 28 to 100 |
+
+The last row needs the whole model, and **is 1.06 times later**. Its tied rounds are worth a little less than they cost.
+
+Restarting a quarter of the step-size schedule at a release gave 612 s instead of 620 s, 388 s instead of 361 s, and 2,387 s instead of 2,312 s.
+Restarting only the moving average gave 2,340 s. Both were dropped. A release keeps the schedules and empties the optimizer.
+
+Three cases have no usable accuracies:
+
+- A leader out of the ground's reach releases a stage after 1.5 times the job's predicted rounds.
+- A job that continues above its target is waiting for `target_class_recall`, and is released.
+- A stalled stage must not end the job, so the plateau test counts only rounds of the whole model.
+
+The rule cannot tell a lack of capacity from a lack of classes. A real run of `rings` stalled at 0.79 for want of tiles, and was released needlessly.
+
+## Further ideas
+
+These are `patch_cnn` to 0.88 on EuroSAT, tied, with seeds 10 to 29. The standard errors are 1% to 3%.
+
+| Change, alone | Time (s) | Rounds | Kept |
+|---|---|---|---|
+| None | 315 | 61 | |
+| Crops of 8 pixels for 25 rounds | 266 | 63 | |
+| Crops of 12 pixels throughout | 254 | 68 | |
+| Crops of 8 and then 12 pixels, for 25 rounds each | 247 | 67 | Yes |
+| Crops of 8 and 12 pixels until rounds 15 and 43; the same with scattered blocks | 250; 247 | 63; 63 | No: blocks fit only `patch_cnn` |
+| Decomposing the small factors every third round | 299 | 62 | Yes: with the crops, 223 s |
+| Weighting a tile by its error to the power -0.3 | 305 | 59 | No |
+| Weighting it by its inverse feature norm; both weights | 312; 315 | 60; 61 | No |
+| A step size of 0.55; a replay share of 0.75; a weight decay of 0.02 | 302; 304; 305 | 58; 59; 59 | No |
+
+The last row's changes together took 223 s to 211 s, and gained nothing on Fashion-MNIST (352 s against 350 s). The error weights added nothing to them.
+
+Crops also helped `patch_cnn` elsewhere: 1.18x at 0.905, 1.68x at 0.80, 1.20x on Fashion-MNIST and 1.23x on UC Merced.
+**They failed for `conv_net`.** It took 158 rounds instead of 129 on EuroSAT, 698 s instead of 620 s on Fashion-MNIST, and missed its target
+in one of three trials on UC Merced. Its padding makes a crop's features differ from those of the tile. Only models without padding are therefore cropped.
+Padded models on large tiles are untested, and might gain.
+
+## What the figures do not show
+
+- On EuroSAT both reference models end with tied kernels. A user could gain as much by choosing a smaller model.
+- Mission time follows operation counts. Real processors run fixed filters and 1×1 convolutions less efficiently than 3×3 ones.
+- The ground's competitor may use any stage, since its training is free. That did not shrink its sample: on seeds 200 to 202 it needs 1,770 tiles for 0.88,
+  and 720 to 1,080 for 0.85. The whole model alone had needed 1,310 to 1,770 and 660 to 880, with other random draws.
+
+## A false violation
+
+With stages in the simulator's orbit seeds, `check` reported that standbys stepped before their state had arrived. It expected a state to be at least as large as
+the largest model of the run. It now expects the model of that round's stage.
