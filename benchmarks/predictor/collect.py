@@ -1,76 +1,140 @@
-"""Train link-free trials of random designs, and append their accuracy curves to a JSONL file."""
+"""Trains link-free trials of random designs, and appends their accuracy curves to a JSONL file."""
 
-import argparse
+import dataclasses
+import functools
 import json
-import time
-from functools import cache
 from pathlib import Path
 
-import msgspec
-from designs import KINDS, build_held_counts, build_scenario, draw_design, remove_absent_classes
-from threadpoolctl import threadpool_limits
+import numpy as np
 
+from benchmarks.data_sets import prepare_source
+from benchmarks.predictor import designs
+from benchmarks.predictor.designs import REGION_COUNT, Design, Family
 from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.datasets.archive import TileArchive
+from orbital_rebalancer.datasets.regions import cluster_images
+from orbital_rebalancer.prediction.trials import StagedTrial
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+from orbital_rebalancer.training.stages import CROP_STAGES
 from orbital_rebalancer.training.trainer import build_trainer
-from orbital_rebalancer.training.trial import Trial, render_tile_pool
+from orbital_rebalancer.training.trial import render_tile_pool
 
-FINAL_ACCURACIES = {"eurosat": (0.89, 0.75, 0.92), "synthetic": (0.93, 0.90, 0.95)}
-"""A trial ends here, for patch_cnn, mlp and the PyTorch models."""
-EVALUATION_SHARE = 0.03
+RESNET_MODEL = "benchmarks.pretrained_models:build_resnet18"
+OTHER_SOURCES = ("eurosat20", "merced", "eurosat30", "mixed45", "mixed62")
+ONE_GRADIENT = ("shampoo", "shampoo", "kfac")
+KINDS = ("plain", "few_tiles", "cohort", "cohort", "rare_classes")
+EUROSAT, PATCH_CNN, SHAMPOO = ("eurosat",), ("patch_cnn",), ("shampoo",)
+FAMILIES = {
+    "eurosat": Family(
+        range(300_000, 300_150), EUROSAT, PATCH_CNN, ONE_GRADIENT, (*KINDS, "rare_classes")
+    ),
+    "classes": Family(range(301_000, 301_100), OTHER_SOURCES, PATCH_CNN, ONE_GRADIENT, KINDS),
+    "regions": Family(
+        range(302_000, 302_050), EUROSAT, PATCH_CNN, SHAMPOO, ("regions", "cohort_regions"), 2000
+    ),
+    "synthetic": Family(
+        range(303_000, 303_040), ("synthetic",), PATCH_CNN, ONE_GRADIENT, KINDS, 6000, 0.5
+    ),
+    "deep": Family(range(305_000, 305_016), EUROSAT, ("conv_net",), ONE_GRADIENT, KINDS, 3000, 0.5),
+    "resnet": Family(range(308_000, 308_002), EUROSAT, (RESNET_MODEL,), SHAMPOO, ("plain",), 3000),
+    "crops": Family(range(309_000, 309_036), EUROSAT, PATCH_CNN, SHAMPOO, KINDS, 2000, 1.0),
+}
+TYPICAL_TARGETS = {
+    "synthetic": 0.9, "eurosat": 0.87, "eurosat20": 0.78, "merced": 0.76, "eurosat30": 0.73,
+    "mixed45": 0.71, "mixed62": 0.67,
+}  # fmt: skip
+"""The target that decides when a trial's kernels grow."""
+MAX_TRAINING = 64
+"""A trial ends after this many rounds of unlimited size, or as many smaller ones as they equal."""
+TRAINING_RATIOS = {"conv_net": 0.9, RESNET_MODEL: 0.22}
+CRITICAL_SAMPLE_COUNT = 670
+MAX_ROUND_COUNT = 500
+EVALUATION_SHARE = 0.05
 """Share of the rounds so far after which the model is evaluated again."""
+REGION_TILE_COUNT = 1000
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("eurosat", type=Path)
-    parser.add_argument("output", type=Path)
-    parser.add_argument("--seeds", type=int, nargs=2, required=True, metavar=("FIRST", "STOP"))
-    parser.add_argument("--sources", nargs="+", default=["eurosat"] * 4 + ["synthetic"])
-    parser.add_argument("--models", nargs="+", default=["patch_cnn"] * 5 + ["mlp"])
-    parser.add_argument("--algorithms", nargs="+", required=True)
-    parser.add_argument("--kinds", nargs="+", choices=sorted(set(KINDS)), default=KINDS)
-    parser.add_argument("--max-cpu-s", type=float, default=20, help="per trial")
-    parser.add_argument("--jobs", type=int, default=5)
-    arguments = parser.parse_args()
-    threadpool_limits(1)
-    paths = {"eurosat": str(arguments.eurosat.absolute()), "synthetic": "synthetic"}
+class Collector:
+    def __init__(self, data_directory: Path, work_directory: Path, trials_path: Path) -> None:
+        self._directories, self._trials_path = (data_directory, work_directory), trials_path
+        self._load_source = functools.lru_cache(1)(self._load_source)
 
-    @cache
-    def load_source(source):
-        inputs = load_inputs(load_scenario(None, {"data.source": paths[source]}))
-        return inputs.dataset, render_tile_pool(inputs.scenario, inputs.dataset, inputs.world)
+    def collect_family(self, name: str, job_count: int) -> None:
+        """Train the trials of the family that the file lacks."""
+        finished = {trial["design"]["seed"] for trial in read_trials(self._trials_path)}
+        seeds = sorted(set(FAMILIES[name].seeds) - finished)
+        pending = [designs.draw_design(seed, FAMILIES[name]) for seed in seeds]
+        map_in_workers(self._run_trial, sorted(pending, key=lambda item: item.source), job_count)
 
-    def run_trial(seed):
-        design = draw_design(
-            seed, arguments.sources, arguments.models, arguments.algorithms, arguments.kinds
+    def _load_source(self, source: str, tile_size: int, is_clustered: bool):
+        """Return the data set, and its tiles[class, index] or tiles[class, region, index]."""
+        overrides = {"data.source": source, "data.skew": "iid", "data.tile_size": tile_size}
+        overrides |= {"constellation.planes": REGION_COUNT, "constellation.satellites_per_plane": 1}
+        inputs = load_inputs(load_scenario(None, overrides | {"data.plane_images": True}))
+        scenario, dataset, world = inputs.scenario, inputs.dataset, inputs.world
+        if not is_clustered:
+            return dataset, render_tile_pool(scenario, dataset, world)
+        counts = np.full((REGION_COUNT, dataset.spec.class_count), REGION_TILE_COUNT)
+        archive = TileArchive(cluster_images(dataset, REGION_COUNT), counts, scenario, world)
+        tiles = archive.render_records(0, int(counts.sum()))[:, : dataset.spec.pixel_byte_count]
+        return dataset, tiles.reshape(*counts.T.shape, REGION_TILE_COUNT, -1)
+
+    def _run_trial(self, design: Design) -> None:
+        source = design.source
+        if source != "synthetic":
+            source = str(prepare_source(source, *self._directories))
+        scenario = designs.build_scenario(design, source, TYPICAL_TARGETS[design.source])
+        dataset, pool = self._load_source(source, scenario.data.tile_size, design.region_count > 0)
+        trainer, held_counts = (
+            build_trainer(scenario, dataset.spec),
+            designs.build_held_counts(design),
         )
-        dataset, pool = load_source(design.source)
-        scenario = build_scenario(design, paths[design.source])
-        trainer = build_trainer(scenario, dataset.spec)
-        held_counts = build_held_counts(design)
-        recipe = list_recipes(scenario, trainer.model.layout, None, held_counts)[-1]
-        recipe = msgspec.structs.replace(recipe, has_recovery=True, has_tally=True)  # as in "auto"
-        trial = Trial(scenario, dataset, pool, trainer)
-        final = FINAL_ACCURACIES[design.source][{"patch_cnn": 0, "mlp": 1}.get(design.model, 2)]
+        if not design.has_crops:
+            trainer.model.layout = dataclasses.replace(trainer.model.layout, crops=())
+        if design.region_count:
+            pool = _order_by_owner(pool, held_counts, designs.draw_regions(design))
+        recipe = designs.build_recipe(scenario, trainer.model.layout, held_counts)
+        trial, rounds = (
+            StagedTrial(scenario, dataset, pool, trainer),
+            designs.iterate_rounds(design),
+        )
         row = {"design": design._asdict(), "rounds": [], "accuracies": []}
-        deadline_s = time.process_time() + arguments.max_cpu_s
-        while time.process_time() < deadline_s and min(row["accuracies"][-3:], default=0) < final:
+        while trial.round_count < _limit_rounds(design):
             for _ in range(max(int(EVALUATION_SHARE * trial.round_count), 1)):
-                counts = remove_absent_classes(design, held_counts, trial.round_count)
-                result = trial.run_round(recipe, counts, design.sample_total)
+                result = trial.run_round(recipe, *next(rounds))
+            trial.record_accuracy(accuracy := float(result.recalls.mean()))
             row["rounds"].append(trial.round_count)
-            row["accuracies"].append(round(float(result.recalls.mean()), 3))
-        row["min_recall"] = round(float(result.recalls.min()), 2)
-        with arguments.output.open("a") as file:
+            row["accuracies"].append(round(accuracy, 3))
+        if design.has_crops:
+            row["crop_round_count"] = max(trial.release_rounds.get(key, 0) for key in CROP_STAGES)
+        with self._trials_path.open("a") as file:
             file.write(json.dumps(row, separators=(",", ":")) + "\n")
 
-    for source in arguments.sources:
-        load_source(source)
-    map_in_workers(run_trial, range(*arguments.seeds), arguments.jobs)
+
+def read_trials(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
 
-if __name__ == "__main__":
-    main()
+def _limit_rounds(design: Design) -> float:
+    """Every sixth trial is longer, for the targets near a model's ceiling."""
+    training = MAX_TRAINING * TRAINING_RATIOS.get(design.model, 1 + (design.seed % 6 == 0))
+    if not sends_one_gradient(design.algorithm):
+        return training
+    return min(training * (1 + CRITICAL_SAMPLE_COUNT / design.round_sample_count), MAX_ROUND_COUNT)
+
+
+def _order_by_owner(tiles: np.ndarray, held_counts: np.ndarray, regions: np.ndarray) -> np.ndarray:
+    """Return the pool in which each satellite's tile ids have the images of its region."""
+    indices = np.arange(held_counts.sum(0).max())
+    return np.stack(
+        [
+            tiles[
+                label,
+                np.resize(regions[:, label].repeat(counts), len(indices)),
+                indices % tiles.shape[2],
+            ]
+            for label, counts in enumerate(held_counts.T)
+        ]
+    )

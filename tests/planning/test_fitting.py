@@ -16,7 +16,7 @@ def observe_rounds(sample_count, scale, is_censored=False):
 
 
 def fit_scale(observations):
-    effect = Effect(("level",), np.ones(len(observations)), 2.0)
+    effect = Effect("level", np.ones(len(observations)), 2.0)
     return float(np.exp(fit_effects(observations, [effect])[0][0]))
 
 

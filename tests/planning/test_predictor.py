@@ -229,3 +229,20 @@ def test_an_unusable_calibration_file_is_refused(changes, message, tmp_path):
     scenario = write_calibration(tmp_path / "calibration.json", **changes)
     with pytest.raises(InputError, match=f"calibration.json.*{message}"):
         build_sgd_predictor(scenario, 10)
+
+
+def test_scarce_tiles_slow_only_the_end_of_a_job():
+    training = TrainingSettings(algorithm="shampoo", target_accuracy=0.85)
+    scenario = Scenario(data=DataSettings(source="images"), training=training)
+    predictor = build_predictor(
+        scenario, build_profile(scenario), build_recipe("shampoo", training)
+    )
+    samples, held = np.full((4, 10), 5.0), np.full((4, 10), 20)
+    rounds = [
+        bind_held_counts(predictor, held, progress=progress).predict_rounds(samples)
+        for progress in np.arange(0.05, 1, 0.1)
+    ]
+    assert rounds[0] < 1.3 * predictor.predict_rounds(samples) < rounds[-1] / 3
+    assert np.mean(rounds) == pytest.approx(
+        bind_held_counts(predictor, held).predict_rounds(samples)
+    )

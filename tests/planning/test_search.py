@@ -270,10 +270,12 @@ def test_a_round_does_not_wait_for_the_return_of_a_class_that_has_just_trained()
     assert next(epoch for epoch in schedules if epoch.deadline_s > 20).deadline_s < 30
 
 
-@pytest.mark.parametrize(("water_only_count", "has_move"), [(18, False), (30, True)])
+@pytest.mark.parametrize(("water_only_count", "has_move"), [(24, False), (30, True)])
 def test_the_first_move_needs_a_gain_above_the_error_of_a_roll_out(water_only_count, has_move):
     counts = np.where(np.arange(60)[:, None] < water_only_count, WATER_ONLY_COUNTS[1], 2000)
-    case = build_walker_case(SLOW_ARITHMETIC | {"data.tile_bytes": 5e8, "data.storage_bytes": 1e16})
+    case = build_walker_case(
+        SLOW_ARITHMETIC | {"data.tile_bytes": 1.5e9, "data.storage_bytes": 1e16}
+    )
     selection = select_first_decision(build_planner(*case[:2], counts))
     unmoved, moved, *_ = selection.candidates
     assert moved.arrival_s < unmoved.arrival_s

@@ -15,7 +15,6 @@ from planning.test_search import AUTO, GROUND, build_late_class_case, decide_fir
 
 from orbital_rebalancer.planning.actions import Action, Decision, Outcome
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
-from orbital_rebalancer.planning.pilot import _list_trials
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.prediction.progress import ProgressState
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -132,22 +131,6 @@ def test_a_job_beyond_its_predicted_end_has_a_tenth_of_its_progress_remaining():
         planner_state=PlannerState(predicted_rounds=50).to_bytes(),
     )
     assert planner.restore_state(snapshot).remaining_progress == pytest.approx(0.2)
-
-
-def test_the_pilot_calibrates_the_batch_size_in_orbit_even_if_the_ground_is_faster():
-    overrides = {"training.algorithm": "shampoo", "training.flops": 1e8}
-    sample_totals = {}
-    for aggregator in "auto", "ground", "orbit":
-        planner = build_mesh_planner(AUTO | overrides | {"training.aggregator": aggregator})
-        specs = _list_trials(planner.scenario, planner)
-        sample_totals[aggregator] = [spec.sample_total for spec in specs]
-    assert sample_totals["auto"] == [sample_totals["ground"][0], sample_totals["orbit"][1]]
-    assert sample_totals["auto"] != sample_totals["ground"]
-
-
-def test_the_pilot_skips_an_algorithm_that_is_predicted_to_be_much_slower():
-    planner = build_mesh_planner(AUTO | {"training.aggregator": "orbit", "training.flops": 1e8})
-    assert len(_list_trials(planner.scenario, planner)) == 2
 
 
 @pytest.mark.parametrize(("budget_wh", "selects_trainers"), [(None, False), (1000, True)])

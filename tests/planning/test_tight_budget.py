@@ -16,7 +16,7 @@ planner.pilot = false
 model = "mlp"
 tiles_per_s = 500
 max_samples_per_round = 2048
-target_accuracy = 0.35
+target_accuracy = 0.33
 horizon_s = 100
 energy_budget_wh = 0.065
 """

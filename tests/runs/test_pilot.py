@@ -1,9 +1,10 @@
 import pytest
 
-from orbital_rebalancer.planning import pilot
+from orbital_rebalancer.prediction.pilot import list_pilot_trials
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.prediction.trials import TrialSpec, run_trial
+from orbital_rebalancer.runs import pilot
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training import trial
@@ -46,10 +47,10 @@ def test_a_pilot_corrects_the_prediction_of_the_run():
     assert "2 link-free trials" in " ".join(piloted.notices)
 
 
-def test_every_policy_reads_the_same_cached_pilot(monkeypatch):
+def test_every_policy_and_seed_reads_the_same_cached_pilot(monkeypatch):
     expected = load_job({}).pilot
     monkeypatch.delattr(pilot, "train_pilot")
-    assert load_job({"planner.policy": "full"}).pilot == expected
+    assert load_job({"planner.policy": "full", "seed": 5}).pilot == expected
 
 
 def test_a_pilot_finds_that_a_target_is_not_reachable():
@@ -68,3 +69,19 @@ def test_a_model_above_a_million_parameters_gets_no_pilot(monkeypatch, parameter
     monkeypatch.setattr(job.trainer, "parameter_count", parameter_count)
     assert (job.pilot is not None) == has_pilot
     assert (job.profile.calibration is not None) == has_pilot
+
+
+def test_the_pilot_measures_small_and_large_rounds_of_the_candidates_with_one_gradient():
+    job = load_inputs(load_scenario(None, {"data.tile_size": 8}))
+    specs = list_pilot_trials(job.scenario, job.world, job.label_counts, job.trainer.model.layout)
+    batches = [(spec.recipe.algorithm, spec.sample_total * len(spec.held_counts)) for spec in specs]
+    assert batches == [("shampoo", 320), ("shampoo", 1600), ("kfac", 1600)]
+
+
+def test_a_pilot_finds_the_ceiling_of_other_images():
+    """Tiles of 4 pixels hide the textures, so few tiles suffice for a far lower accuracy."""
+    job = load_inputs(load_scenario(None, {"data.tile_size": 4, "training.target_accuracy": 0.6}))
+    predictor = build_predictor(
+        job.scenario, job.profile, build_recipe("shampoo", job.scenario.training)
+    )
+    assert predictor.constants["ceiling"] == pytest.approx(0.7, abs=0.08)

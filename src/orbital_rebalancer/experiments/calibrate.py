@@ -12,11 +12,11 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
+from orbital_rebalancer.prediction.calibration_fit import fit_calibration
 from orbital_rebalancer.prediction.defaults import REFERENCE_BATCH_SIZE
 from orbital_rebalancer.prediction.placements import predict_held_rounds, raise_to_floor
 from orbital_rebalancer.prediction.trials import (
     TrialSpec,
-    fit_calibration,
     run_trial,
     select_satellites,
 )
@@ -103,7 +103,7 @@ def calibrate(
             "default_round_count": predict_rounds(spec, None),
             "calibrated_round_count": predict_rounds(spec, calibration),
         }
-        for spec, accuracies, round_count in results
+        for spec, accuracies, round_count, _ in results
     ]
     return {
         "calibration_file": str(path.absolute()),

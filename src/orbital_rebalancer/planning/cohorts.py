@@ -11,6 +11,9 @@ from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.timeline import Timeline
 from orbital_rebalancer.planning.tuning import TUNING
 
+TURNOVER_WINDOW_COUNT = 4
+"""A timeline spans about 1.5 jobs, and a model remembers the tiles of about 0.4."""
+
 
 class Cohorts:
     """The cohort is the leader's component or, without a path, every component with an uplink.
@@ -35,8 +38,10 @@ class Cohorts:
         self.active_bounds_s = self._active_s[-1] * np.linspace(0, 1, TUNING.period_count + 1) ** 2
         self.bounds_s = list(map(self.get_time, self.active_bounds_s))
         self.mean_size = float(max(self.is_member.sum(), 1) / max(self.is_member.any(1).sum(), 1))
-        self.turnover = float(max(self.is_member.any(0).sum() / self.mean_size, 1))
-        """The satellites that are in the cohort at some time, relative to those at one time."""
+        windows = np.array_split(self.is_member, TURNOVER_WINDOW_COUNT)
+        seen_counts = [window.any(0).sum() for window in windows if window.any()]
+        self.turnover = float(max(np.mean(seen_counts or [0]) / self.mean_size, 1))
+        """The members during the time that a model remembers, relative to those at one time."""
 
     def get_time(self, active_s: float) -> float:
         """Return the mission time by which the cohort has not been empty for active_s."""

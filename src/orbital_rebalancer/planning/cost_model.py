@@ -22,7 +22,7 @@ from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.snapshots import estimate_arrival
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
-from orbital_rebalancer.prediction.predictor import bind_held_counts
+from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH, limit_progress
 from orbital_rebalancer.records.lease_rules import CHECKPOINT_SHARE, FINAL_REPORT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -132,7 +132,8 @@ class CostModel:
                     counts, totals, self.scenario.training.get_sampler(option.recipe.algorithm)
                 )
                 distinct_counts = count_distinct_tiles(counts, self.initial_counts, turnover)
-                predictor = bind_held_counts(option.predictor, distinct_counts, self.overrun)
+                predictor = bind_regions(option.predictor, counts, turnover)
+                predictor = bind_held_counts(predictor, distinct_counts, self.overrun)
                 last = counts, totals, predictor.predict_rounds(samples) if samples.any() else 1e30
             return last[2]
 

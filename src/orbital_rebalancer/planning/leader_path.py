@@ -10,6 +10,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.planning.regional_stock import MOBILITY_RATIO, VALUE_RATIO, RegionalStock
 from orbital_rebalancer.planning.subnets import sum_groups
 from orbital_rebalancer.planning.timeline import Timeline
 
@@ -151,13 +152,30 @@ class PathModel:
     max_relay_bps: FloatArray | float = np.inf
     """The rate that each drained satellite can afford to relay. Others have infinity."""
     rules: PathRules = field(default_factory=PathRules)
+    regions: RegionalStock | None = None
+    """If given, a stock has a column for each class in each region, instead of each class."""
+
+    @property
+    def column_counts(self) -> FloatArray | IntArray:
+        """The tiles that each satellite holds in each column of a stock."""
+        return self.regions.held_counts if self.regions else self.held_counts
+
+    @property
+    def scarce_column_count(self) -> float:
+        return (
+            self.regions.cell_tile_count / STOCK_RATIO if self.regions else self.scarce_tile_count
+        )
+
+    def count_tiles(self, bits: FloatArray) -> FloatArray:
+        """Return the tiles by which a stock can follow the leader over links that carry bits."""
+        return bits / self.tile_bits * (MOBILITY_RATIO if self.regions else 1)
 
     @cached_property
     def own_stocks(self) -> FloatArray:
         if self.subnets is None:
             return np.zeros(self.held_counts.shape)
-        counts = sum_groups(self.subnets, self.held_counts)[self.subnets]
-        return counts.clip(max=STOCK_RATIO * self.scarce_tile_count)
+        counts = sum_groups(self.subnets, self.column_counts)[self.subnets]
+        return counts.clip(max=STOCK_RATIO * self.scarce_column_count)
 
     @cached_property
     def class_speeds(self) -> FloatArray:
@@ -182,7 +200,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     best, group_bps = (np.inf, 0.0, 0, -1), _compute_group_rates(timeline, model)
     is_minor, ignores_groups = np.isfinite(group_bps), model.rules.ignores_slow_links
     rate_limits = _compute_rate_limits(timeline, model, np.inf if ignores_groups else group_bps)
-    scarce_count = model.scarce_tile_count
+    scarce_count = model.scarce_column_count
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
         if slot:
@@ -207,9 +225,11 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             gains = steps * np.sqrt(recency.min(1))
         else:
             tile_counts = np.maximum(cohort_counts, stocks)
+            if model.regions:
+                tile_counts = model.regions.count_effective_tiles(tile_counts)
             gains = _limit_gains(model, progress, tile_counts, rates * slot_s)
             bits = slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
-            stocks = _receive_tiles(stocks, cohort_counts, bits / model.tile_bits, scarce_count)
+            stocks = _receive_tiles(stocks, cohort_counts, model.count_tiles(bits), scarce_count)
         progress += gains
 
         end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
@@ -232,13 +252,14 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         if last >= 0 and (slot == 0 or predecessors[slot, last] != last):
             starts_s = {float(bounds_s[slot]): last} | starts_s
             last = int(predecessors[slot, last])
+    column_ratio = model.column_counts.size / model.held_counts.size
     return LeaderPath(
         tuple(starts_s),
         tuple(starts_s.values()),
         finish_s,
         slot_s,
         model.state_bits,
-        float(STOCK_RATIO * model.scarce_tile_count * (model.subnets is not None)),
+        0.0 if model.subnets is None else float(STOCK_RATIO * scarce_count * column_ratio),
         end_s=float(bounds_s[last_slot + 1]),
         rules=model.rules,
         has_slow_groups=has_slow_groups,
@@ -312,8 +333,8 @@ def _compute_presence(model: PathModel, counts: FloatArray) -> FloatArray:
 def _compute_values(
     model: PathModel, progress: FloatArray | float, stocks: FloatArray
 ) -> FloatArray:
-    shares = (stocks / (stocks + model.scarce_tile_count)).mean(1)
-    return np.asarray(progress + STOCK_VALUE * shares)
+    shares = (stocks / (stocks + model.scarce_column_count)).mean(1)
+    return np.asarray(progress + STOCK_VALUE * (VALUE_RATIO if model.regions else 1) * shares)
 
 
 def _sum_cohorts(
@@ -321,11 +342,12 @@ def _sum_cohorts(
 ) -> tuple[FloatArray, FloatArray]:
     """Return the progress rate and the held tiles of each satellite's component."""
     class_speeds = sum_groups(labels, model.class_speeds)
-    speeds = (np.sqrt(class_speeds).sum(1) ** 2 / stocks.shape[1])[labels]
+    speeds = (np.sqrt(class_speeds).sum(1) ** 2 / class_speeds.shape[1])[labels]
     if model.subnets is not None:
+        stocks = model.regions.sum_classes(stocks) if model.regions else stocks
         speeds += _compute_presence(model, stocks).mean(1) * (class_speeds.sum(1)[labels] - speeds)
     rates = np.interp(speeds, model.cohort_speeds, model.progress_rates)
-    return rates.clip(max=model.max_progress_rates), sum_groups(labels, model.held_counts)[labels]
+    return rates.clip(max=model.max_progress_rates), sum_groups(labels, model.column_counts)[labels]
 
 
 def _limit_gains(
@@ -365,7 +387,7 @@ def _hand_over(
         history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
         bits = slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
         received = _receive_tiles(
-            model.own_stocks[targets], carried, bits / model.tile_bits, model.scarce_tile_count
+            model.own_stocks[targets], carried, model.count_tiles(bits), model.scarce_column_count
         )
         is_leaving = model.subnets[sources] != model.subnets[targets]
         carried[is_leaving] = received[is_leaving]

@@ -14,11 +14,13 @@ from orbital_rebalancer.planning.actions import estimate_link_time
 from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
 from orbital_rebalancer.planning.isolation import review_isolation, select_candidates, start_probing
 from orbital_rebalancer.planning.leader_path import (
+    STOCK_RATIO,
     Isolation,
     LeaderPath,
     PathModel,
     search_leader_path,
 )
+from orbital_rebalancer.planning.regional_stock import build_regional_stock
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.links import get_links
@@ -27,7 +29,7 @@ from orbital_rebalancer.planning.scheduling.standbys import (
 )
 from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.timeline import build_timeline
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.predictor import Predictor, get_region_map
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -162,11 +164,13 @@ class LeaderPlanner:
         span_s = min(max(SPAN_RATIO * span_s, MIN_SLOT_COUNT * MIN_SLOT_S), max_span_s)
         max_slot_count = min(MAX_CELL_COUNT // snapshot.held_counts.size, MAX_SLOT_COUNT)
         subnets = find_subnets(world) if rules.has_stock else None
+        region_map = get_region_map(predictor) if rules.has_stock else None
+        regions = build_regional_stock(region_map, snapshot.held_counts)
         while True:
             slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
             timeline = build_timeline(world, snapshot, span_s, slot_count)
-            model = replace(model, subnets=subnets, rules=rules)
+            model = replace(model, subnets=subnets, rules=rules, regions=regions)
             if rules.ends_at_horizon:
                 model = replace(model, last_departures_s=self._timely_departures_s)
             path = search_leader_path(timeline, model, snapshot.leader)
@@ -258,6 +262,9 @@ class LeaderPlanner:
         cohort_speed = speeds.sum() / np.median(world.tiles_per_s)
         round_count = 2 * np.interp(cohort_speed, sizes, round_counts)
         class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
+        # If even the whole fleet's tiles counted as scarce, one large class would beat two.
+        max_tile_count = snapshot.held_counts.sum(0).mean() / STOCK_RATIO
+        scarce_tile_count = min(class_sample_count / SCARCE_DRAW_COUNT, max_tile_count)
         round_bits = demand.cost.broadcast_bits + demand.cost.update_bits
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
@@ -266,7 +273,7 @@ class LeaderPlanner:
             progress_rates=np.append(0, np.maximum.accumulate(rates)),
             max_progress_rates=spare_wh_per_s / (role_wh * round_count + 1e-18),
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
-            scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
+            scarce_tile_count=max(scarce_tile_count, MIN_SCARCE_TILE_COUNT),
             tile_bits=8 * scenario.data.tile_bytes,
             state_bits=self._state_bits * demand.cost.model_share,
             job_bits=round_counts.min() * round_bits,

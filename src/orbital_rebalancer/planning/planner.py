@@ -64,7 +64,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import bind_held_counts
+from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -131,7 +131,7 @@ class Planner:
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
         state = restore_state(snapshot, predictor, target := get_effective_target(self._training))
-        select_stage(snapshot, state, self.strategy.stages, target)
+        select_stage(snapshot, state, self.strategy.stages, target, self.profile.calibration)
         return state
 
     def build_initial_snapshot(self) -> PlannerInput:
@@ -513,13 +513,18 @@ class Planner:
             distinct_counts = count_distinct_tiles(
                 held_counts, self.initial_counts, state.decision.turnover
             )
+            progress = None
             if snapshot.leader is not None and state.path.stock_count:
                 # A member's few tiles are a changing part of the leader's stock.
                 distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
+                progress = state.progress.progress  # The job will not end on these tiles.
+            predictor = bind_regions(
+                option.predictor, snapshot.held_counts, state.decision.turnover
+            )
             if draft := draft_round(
                 replace(self.scenario, training=training),
                 self.world,
-                bind_held_counts(option.predictor, distinct_counts, state.overrun),
+                bind_held_counts(predictor, distinct_counts, state.overrun, progress),
                 budget,
                 replace(snapshot, held_counts=held_counts),
                 demand._replace(is_direct=is_direct),

@@ -17,6 +17,7 @@ from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.search import Search
 from orbital_rebalancer.planning.strategy import BASELINE_POLICIES, Strategy
 from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.predictor import get_region_map
 from orbital_rebalancer.records.schedule import PlannerInput
 
 
@@ -128,7 +129,10 @@ class Proposer:
         if size > count / 2 or not links.is_crosslink(count).any():
             return []
         path = self._search_path(replace(self._rules, has_stock=True))
-        if not (path.leaders and (self._is_sooner(path, unmoved) or self._state.path.stock_count)):
+        # The path without a stock is searched as if it covered all regions.
+        has_regions = get_region_map(self._strategy.get_current_option(self._state).predictor)
+        is_promising = has_regions or self._state.path.stock_count or self._is_sooner(path, unmoved)
+        if not (path.leaders and is_promising):
             return []
         search = self._build_search(path)
         decision = search.decide_stock()

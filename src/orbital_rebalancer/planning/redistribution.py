@@ -28,6 +28,7 @@ from orbital_rebalancer.planning.snapshots import apply_transfers
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.predictor import get_region_map
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.transfers import OpenTransfers
 from orbital_rebalancer.scenario.schema import Scenario
@@ -183,7 +184,8 @@ class Redistributor:
         """Return the routes of the leader's stock for interval_s from snapshot on."""
         world, tile_bits = self._world, 8 * self._scenario.data.tile_bytes
         forest = draft_control_epoch(world, self._budget, snapshot, interval_s).forest
-        plan = plan_supply(world, snapshot, state.path, forest, tile_bits)
+        region_map = get_region_map(self._strategy.get_current_option(state).predictor)
+        plan = plan_supply(world, snapshot, state.path, forest, tile_bits, region_map)
         return self._fit_energy_budget(plan, snapshot, state)
 
     def _choose_interval(self, snapshot: PlannerInput, draft: RoundDraft) -> float:

@@ -7,6 +7,7 @@ import numpy as np
 
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
+from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -18,10 +19,16 @@ MAX_UNEVALUATED_PROGRESS = 1.5
 
 A leader that is out of the ground's reach could otherwise stall until the next pass.
 """
+EXPECTED_UNEVALUATED_PROGRESS = 0.15
+"""The same from the progress at which the pilot released the stage. A forecast thus does too."""
 
 
 def select_stage(
-    snapshot: PlannerInput, state: PlannerState, stages: Sequence[Stage], target_accuracy: float
+    snapshot: PlannerInput,
+    state: PlannerState,
+    stages: Sequence[Stage],
+    target_accuracy: float,
+    calibration: Calibration | None = None,
 ) -> None:
     """Start a new job in the first of stages, or release the present one if that is due.
 
@@ -32,7 +39,10 @@ def select_stage(
         state.stage_progress = StageProgress(stages[0])
     elif current.stage is not Stage.WHOLE:
         evaluated_progress = max(progress.evaluated_progress, state.stage_start_progress)
-        is_overdue = progress.progress - evaluated_progress > MAX_UNEVALUATED_PROGRESS
+        releases = calibration.release_progress if calibration else {}
+        is_expected = progress.progress >= releases.get(current.stage.name, math.inf)
+        limit = EXPECTED_UNEVALUATED_PROGRESS if is_expected else MAX_UNEVALUATED_PROGRESS
+        is_overdue = progress.progress - evaluated_progress > limit
         if is_overdue or current.is_exhausted(target_accuracy):
             state.stage_progress = current.start_stage(stages[stages.index(current.stage) + 1])
             state.stage_start_progress = progress.progress

@@ -11,11 +11,13 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.regional_stock import limit_offers
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
 from orbital_rebalancer.planning.scheduling.forest import Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.subnets import find_subnets, sum_groups
 from orbital_rebalancer.planning.timeline import build_timeline
+from orbital_rebalancer.prediction.coverage import RegionMap
 from orbital_rebalancer.records.schedule import PlannerInput
 
 LINK_SHARE = 0.8
@@ -30,7 +32,12 @@ SLOT_COUNT = 96
 
 
 def plan_supply(
-    world: World, snapshot: PlannerInput, path: LeaderPath, forest: Forest, tile_bits: float
+    world: World,
+    snapshot: PlannerInput,
+    path: LeaderPath,
+    forest: Forest,
+    tile_bits: float,
+    region_map: RegionMap | None = None,
 ) -> FlowPlan:
     """Return routes among the members of forest that equalize the future draws per tile."""
     start_s, end_s = snapshot.time_s, forest.deadline_s
@@ -47,7 +54,8 @@ def plan_supply(
         inbound[target].append((contact, source))
     max_batch_count = max(int(np.median(capacities)) // BATCHES_PER_LINK, 1)
     draws, ranks = _count_future_draws(world, snapshot, path)
-    available_counts, counts = snapshot.held_counts.tolist(), snapshot.held_counts.copy()
+    counts = snapshot.held_counts.copy()
+    available_counts = limit_offers(region_map, counts, forest.members, path.stock_count).tolist()
 
     def find_route(group: int, class_index: int) -> Route | None:
         """Search breadth-first for a source whose tiles would be drawn far less often."""

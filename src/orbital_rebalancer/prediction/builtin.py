@@ -6,6 +6,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.prediction import formula
 from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.coverage import Holdings, RegionMap
 from orbital_rebalancer.prediction.defaults import (
     GENERIC_ERROR_MODEL,
     ErrorModel,
@@ -29,24 +30,32 @@ class BuiltinPredictor(msgspec.Struct, frozen=True):
     held_counts: FloatArray | None = None
     """The tiles that the samples are drawn from. If None, no tile is sampled twice."""
     overrun: float = 1.0
+    progress: float | None = None
+    """If given, a round is rated by what it adds at that progress, not over a whole job."""
     has_recall_target: bool = False
     """The scarcest class then counts, not only the mean."""
+    region_map: RegionMap | None = None
+    """None if the images of all regions are alike."""
+    holdings: Holdings | None = None
+    """The origins of held_counts. If None, the samples cover all regions."""
 
     def predict_rounds(self, sample_counts: FloatArray) -> float:
         """Return the rounds to target if every round sampled sample_counts[N, C]."""
-        return float(
-            formula.compute_rounds(self.summarize(sample_counts), self.constants, self.overrun)
-        )
+        summary = self.summarize(sample_counts)
+        if self.progress is not None and self.progress < 1:
+            return formula.compute_marginal_rounds(summary, self.constants, self.progress)
+        return float(formula.compute_rounds(summary, self.constants, self.overrun))
 
     def summarize(self, sample_counts: FloatArray) -> formula.Summary:
         """Return the statistics of a round that the formula reads."""
         counts, held_counts = np.asarray(sample_counts, np.float64), self.held_counts
+        errors, noise = self.holdings.measure_errors(counts) if self.holdings else (0.0, 0.0)
         if len(rows := np.flatnonzero(np.einsum("nc->n", counts))) < len(counts):
             counts = counts.take(rows, 0)
             held_counts = None if held_counts is None else held_counts.take(rows, 0)
         return formula.summarize_round(
-            counts, held_counts, self.step_sample_count, self.has_recall_target
-        )
+            counts, held_counts, self.step_sample_count, self.has_recall_target, errors
+        )._replace(region_noise=noise)
 
 
 def build_builtin_predictor(
@@ -71,4 +80,5 @@ def build_builtin_predictor(
         get_step_sample_count(recipe),
         error_model,
         has_recall_target=bool(scenario.training.target_class_recall),
+        region_map=RegionMap(profile.regions, layout.class_count) if profile.regions else None,
     )

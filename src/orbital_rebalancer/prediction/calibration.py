@@ -6,6 +6,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError, UnusableFileError
+from orbital_rebalancer.datasets.regions import TileRegions
 from orbital_rebalancer.prediction.defaults import (
     SHARED_TABLE,
     ErrorModel,
@@ -38,6 +39,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Added for one algorithm."""
     max_accuracy: float = 1.0
     """The accuracy that the best trial approached, if all trials levelled off."""
+    release_progress: dict[str, float] = {}
+    """By the name of a stage: the share of a trial after which its accuracy no longer sufficed."""
 
     def get_offset(self, recipe: Recipe, constant_name: str) -> float:
         """Return what is added to one default constant of recipe."""
@@ -58,6 +61,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """Why no policy reaches the target, if that is known."""
     table_counts: list[list[int]] | None = None
     """The counts that the policy table:FILE leads to. If None, the planner reads that file."""
+    regions: TileRegions | None = None
+    """None if the images of all regions are alike."""
 
 
 def read_profile(directory: RunDirectory) -> JobProfile:

@@ -13,12 +13,13 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.prediction.formula import REFERENCE_GAP, WORST_ERROR_RATIO
+from orbital_rebalancer.prediction.formula import MIN_GAP, WORST_ERROR_RATIO
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.deep_recipes import is_deep
 from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.stages import CROP_STAGES, list_stages
 
 COEFFICIENTS_PATH = Path(__file__).with_name("defaults.json")
 
@@ -36,13 +37,13 @@ class Profile(NamedTuple):
     """A model on a kind of data."""
 
     ceiling: float
-    """The accuracy that the validation curves of the best algorithms approach."""
+    """An accuracy that no run has reached. The formula's ceiling is fitted, and a little higher."""
     error_model: ErrorModel
 
 
 PROFILES = {
     # (is synthetic, model). Profiles that are not synthetic were measured on EuroSAT RGB.
-    (False, "patch_cnn"): Profile(0.91, ErrorModel(0.42, 15.5)),
+    (False, "patch_cnn"): Profile(0.93, ErrorModel(0.42, 15.5)),
     (False, "mlp"): Profile(0.78, ErrorModel(0.65, 17.5)),
     (False, "conv_net"): Profile(0.95, ErrorModel(0.5, 15.5)),
     (True, "patch_cnn"): Profile(0.96, ErrorModel(0.45, 11.5)),
@@ -55,7 +56,6 @@ GENERIC_PROFILE = Profile(0.95, GENERIC_ERROR_MODEL)
 SHARED_TABLE = "shared"
 SGD_TABLE = "fedavgm"
 """The table of local SGD with server momentum. It also serves algorithms without their own."""
-NUMPY_MODELS = ("patch_cnn", "mlp")
 REFERENCE_BATCH_SIZE = 32
 MIN_WIDE_BITS = 6
 
@@ -64,9 +64,9 @@ LEARNING_RATE_RANGE = (0.06, 0.5)
 MOMENTUM_RANGE = (0.0, 0.95)
 BATCH_SIZE_RANGE = (16, 128)
 
-GAP_RANGE = (0.02, 0.3)
+GAP_RANGE = (MIN_GAP, 0.3)
 """The measured range of the ceiling minus the target."""
-MIN_GAP = 0.02
+CLASS_COUNT_RANGE = (10, 62)
 MEASURED_CLASS_COUNT = 10
 MEASURED_TILE_SIZE = 16
 
@@ -105,13 +105,14 @@ def get_effective_target(training: TrainingSettings) -> float:
 def compute_covariates(
     scenario: Scenario, recipe: Recipe, layout: ParameterLayout
 ) -> dict[str, float]:
-    """Return the covariates. All are 0 for patch_cnn on real images, 0.08 below its ceiling."""
-    gap = max(get_profile(scenario).ceiling - get_effective_target(scenario.training), MIN_GAP)
+    """Return the covariates. All are 0 for the whole patch_cnn on real images of 10 classes."""
     return {
         "momentum": math.log(0.3 / (1 - np.clip(recipe.server_momentum, *MOMENTUM_RANGE))),
         "rate": math.log(np.clip(recipe.learning_rate, *LEARNING_RATE_RANGE) / 0.25),
         "batch": math.log(np.clip(recipe.batch_size, *BATCH_SIZE_RANGE) / REFERENCE_BATCH_SIZE),
-        "target": math.log(REFERENCE_GAP / gap),
+        "classes": math.log(np.clip(layout.class_count, *CLASS_COUNT_RANGE) / MEASURED_CLASS_COUNT),
+        "tied": float(len(list_stages(scenario, layout)) > 1),
+        "cropped": float(recipe.stage in CROP_STAGES),
         "unadjusted": float(not recipe.logit_adjustment),
         "mlp": float(scenario.training.model == "mlp"),
         "deep": float(is_deep(layout)),
@@ -132,7 +133,7 @@ def compute_default_constants(
 ) -> dict[str, float]:
     """Return the value of every constant of the formula."""
     covariates = compute_covariates(scenario, recipe, layout)
-    constants = {"gap": REFERENCE_GAP / math.exp(covariates["target"])}
+    constants = {"target": get_effective_target(scenario.training)}
     for table_name in SHARED_TABLE, get_table_name(recipe):
         for name, terms in load_coefficients()[table_name].items():
             total = sum(value * evaluate_term(term, covariates) for term, value in terms.items())
@@ -169,7 +170,7 @@ def list_unmeasured_settings(scenario: Scenario) -> list[str]:
     ]
     if training.algorithm not in ("auto", "fedavg", *load_coefficients()):
         names.append(f"training.algorithm = {training.algorithm!r}")
-    return names + ["data.plane_images"] * bool(scenario.data.plane_images)
+    return names
 
 
 def compute_default_error_model(scenario: Scenario, class_count: int) -> ErrorModel:

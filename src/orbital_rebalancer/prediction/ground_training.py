@@ -12,13 +12,14 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.prediction.defaults import MIN_GAP, get_effective_target, get_profile
+from orbital_rebalancer.prediction.defaults import get_effective_target, get_profile
+from orbital_rebalancer.prediction.formula import MIN_GAP
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.deep_recipes import is_deep
 
-REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 80, 1.0
+REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.08, 80, 1.47
 """A target that far below the ceiling needs that many tiles a class (journal/predictor-form.md)."""
-DEEP_TILE_RATIO = 2.7
+DEEP_TILE_RATIO = 1.63
 EPOCH_COUNT = 20
 WINDOW_S = 16.0
 """The first span of contacts that is read. Those of a large fleet are slow to generate."""

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.prediction.builtin import (
@@ -18,6 +18,7 @@ from orbital_rebalancer.prediction.builtin import (
     build_builtin_predictor,
 )
 from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.coverage import RegionMap
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.global_random import import_seeded_object
@@ -50,14 +51,39 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
 
 
 def bind_held_counts(
-    predictor: Predictor, held_counts: ArrayLike, overrun: float = 1.0
+    predictor: Predictor,
+    held_counts: ArrayLike,
+    overrun: float = 1.0,
+    progress: float | None = None,
 ) -> Predictor:
     """Let the built-in predictor charge for samples that repeat a few of held_counts[N, C]."""
     if isinstance(predictor, BuiltinPredictor):
         return msgspec.structs.replace(
-            predictor, held_counts=np.asarray(held_counts, np.float64), overrun=overrun
+            predictor,
+            held_counts=np.asarray(held_counts, np.float64),
+            overrun=overrun,
+            progress=progress,
         )
     return predictor
+
+
+def bind_regions(
+    predictor: Predictor, held_counts: FloatArray | IntArray, turnover: float = 1.0
+) -> Predictor:
+    """Let the built-in predictor charge for samples from few regions, given all held_counts[N, C].
+
+    turnover is the ratio of the trainers that the model remembers to those of one round.
+    """
+    if region_map := get_region_map(predictor):
+        assert isinstance(predictor, BuiltinPredictor)
+        holdings = region_map.describe_holdings(held_counts, turnover)
+        return msgspec.structs.replace(predictor, holdings=holdings)
+    return predictor
+
+
+def get_region_map(predictor: Predictor) -> RegionMap | None:
+    """Return the regions that predictor distinguishes, if any."""
+    return predictor.region_map if isinstance(predictor, BuiltinPredictor) else None
 
 
 def _accepts_two_arguments(factory: Any) -> bool:

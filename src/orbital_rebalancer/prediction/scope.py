@@ -4,11 +4,11 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.defaults import (
-    MIN_GAP,
     get_profile,
     list_unmeasured_inputs,
     list_unmeasured_settings,
 )
+from orbital_rebalancer.prediction.formula import MIN_GAP
 from orbital_rebalancer.scenario.schema import Scenario
 
 EUROSAT_FINGERPRINT = "446e2c44c797cd27df00262fa79559f2"

@@ -1,39 +1,26 @@
-"""Link-free trials on a job's own data and model, and the calibration that they give."""
+"""Link-free trials on a job's own data and model, and their accuracy curves."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.prediction.builtin import build_builtin_predictor
-from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
-from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
-from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
 from orbital_rebalancer.prediction.placements import raise_to_floor
-from orbital_rebalancer.prediction.progress import STREAK_LENGTH, compute_log_distance
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH
+from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.sampler import compute_expected_samples
+from orbital_rebalancer.training.stage_release import StageProgress
+from orbital_rebalancer.training.stages import get_stage_layout, list_stages
 from orbital_rebalancer.training.trainer import Trainer, compute_balanced_accuracy
-from orbital_rebalancer.training.trial import Trial
-
-JOB_DEVIATION, ALGORITHM_DEVIATION, SHAPE_DEVIATION = 2.0, 0.5, 0.4
-"""Prior deviations: the data and the model set the scale, and only nudge the shape."""
+from orbital_rebalancer.training.trial import Trial, TrialRound
 
 CURVE_EXPONENT = 0.6
 """A curve that ends below the target is extrapolated as limit - scale * round ** -exponent."""
-MAX_EXTRAPOLATION_RATIO = 4.0
-MIN_PLATEAU_ROUND_COUNT = 40
-"""A shorter curve says nothing about the accuracy that it approaches."""
-
-MIN_LOG_HALF_WIDTH = 0.5
-"""Trials have fewer satellites than the run, and another seed."""
-_NORMAL_QUANTILE = 1.645
 
 
 class TrialSpec(NamedTuple):
@@ -45,6 +32,8 @@ class TrialSpec(NamedTuple):
     floor_count: int
     max_round_count: int
     seed: int
+    length_ratio: float = 1.0
+    """The trial goes on to this multiple of its rounds to the target."""
 
 
 class TrialResult(NamedTuple):
@@ -52,6 +41,56 @@ class TrialResult(NamedTuple):
     accuracies: list[float]
     round_count: int | None
     """None if the trial ended before the target."""
+    release_rounds: Mapping[Stage, int] = {}
+
+
+class StagedTrial:
+    """A trial whose kernels grow by the rule of a run, if rounds take only their arithmetic."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        dataset: Dataset,
+        pool: ByteArray,
+        trainer: Trainer,
+        call_timeout_s: float = 0.0,
+    ) -> None:
+        self._trial = Trial(scenario, dataset, pool, trainer, call_timeout_s)
+        self._layout, self._target_accuracy = (
+            trainer.model.layout,
+            scenario.training.target_accuracy,
+        )
+        first_stage, *self._later_stages = list_stages(scenario, self._layout)
+        self._progress = StageProgress(first_stage)
+        self.release_rounds: dict[Stage, int] = {}
+        """The last round of each stage that has ended."""
+
+    @property
+    def round_count(self) -> int:
+        return self._trial.round_count
+
+    def run_round(
+        self, recipe: Recipe, held_counts: IntArray, totals: IntArray | int
+    ) -> TrialRound:
+        """Like Trial.run_round, in the present stage."""
+        stage = self._progress.stage
+        result = self._trial.run_round(replace(recipe, stage=stage), held_counts, totals)
+        if self._later_stages:
+            flops, next_flops = (
+                get_stage_layout(self._layout, item).sample_flops
+                for item in (stage, self._later_stages[0])
+            )
+            class_counts = np.rint(compute_expected_samples(held_counts, totals, "quota").sum(0))
+            numbers = range(self.round_count, self.round_count + 1)
+            self._progress = self._progress.add_rounds(class_counts, numbers, next_flops / flops)
+        return result
+
+    def record_accuracy(self, accuracy: float) -> None:
+        """Add the accuracy of the last round, and start the next stage if that is due."""
+        self._progress = self._progress.add_accuracy(accuracy, self.round_count)
+        if self._progress.is_exhausted(self._target_accuracy):
+            self.release_rounds[self._progress.stage] = self.round_count
+            self._progress = self._progress.start_stage(self._later_stages.pop(0))
 
 
 def select_satellites(label_counts: IntArray, max_count: int) -> IntArray:
@@ -72,21 +111,19 @@ def run_trial(
 ) -> TrialResult:
     """Train until the scenario's targets are met, or for spec.max_round_count rounds."""
     training = scenario.training
-    trial = Trial(
-        msgspec.structs.replace(scenario, seed=spec.seed), dataset, pool, trainer, call_timeout_s
-    )
+    trial = StagedTrial(replace(scenario, seed=spec.seed), dataset, pool, trainer, call_timeout_s)
     held_counts = raise_to_floor(spec.held_counts, spec.floor_count)
     just_below_target = math.nextafter(training.target_accuracy, 0)
-    accuracies: list[float] = []
-    while len(accuracies) < spec.max_round_count:
+    accuracies, round_count = list[float](), None
+    while len(accuracies) < min(
+        spec.max_round_count, spec.length_ratio * (round_count or math.inf)
+    ):
         recalls = trial.run_round(spec.recipe, held_counts, spec.sample_total).recalls
+        trial.record_accuracy(accuracy := compute_balanced_accuracy(recalls))
         has_recall = recalls.min() >= (training.target_class_recall or 0)
-        accuracies.append(
-            min(compute_balanced_accuracy(recalls), 1.0 if has_recall else just_below_target)
-        )
-        if count_rounds_to_target(accuracies[-STREAK_LENGTH:], training.target_accuracy):
-            return TrialResult(spec, accuracies, len(accuracies))
-    return TrialResult(spec, accuracies, None)
+        accuracies.append(min(accuracy, 1.0 if has_recall else just_below_target))
+        round_count = count_rounds_to_target(accuracies, training.target_accuracy)
+    return TrialResult(spec, accuracies, round_count, trial.release_rounds)
 
 
 def count_rounds_to_target(accuracies: Sequence[float], target_accuracy: float) -> int | None:
@@ -110,81 +147,3 @@ def extrapolate_curve(accuracies: Sequence[float], target_accuracy: float) -> tu
         return max(limit, *accuracies), math.inf
     round_count = (-slope / (limit - target_accuracy)) ** (1 / CURVE_EXPONENT)
     return limit, max(round_count, len(accuracies)) + STREAK_LENGTH - 1
-
-
-def fit_calibration(
-    scenario: Scenario, layout: ParameterLayout, results: Sequence[TrialResult]
-) -> Calibration:
-    """Fit one scale for the job, and a scale and a shape for each algorithm with a trial."""
-    target_accuracy = scenario.training.target_accuracy
-    observations = [_observe_trial(scenario, layout, result) for result in results]
-    algorithms = np.array([result.spec.recipe.algorithm for result in results])
-    effects = [("", Effect(("level",), np.ones(len(results)), JOB_DEVIATION))]
-    for algorithm in dict.fromkeys(algorithms.tolist()):
-        values = 1.0 * (algorithms == algorithm)
-        effects += [
-            (algorithm, Effect(("level",), values, ALGORITHM_DEVIATION)),
-            (algorithm, Effect(("skew",), values, ALGORITHM_DEVIATION)),
-            *((algorithm, Effect((name,), values, SHAPE_DEVIATION)) for name in ("batch", "reuse")),
-        ]
-    coefficients, residuals = fit_effects(observations, [effect for _, effect in effects])
-    offsets: dict[str, dict[str, float]] = {}
-    for (algorithm, effect), coefficient in zip(effects, coefficients.tolist(), strict=True):
-        totals = offsets.setdefault(algorithm, {})
-        for name in effect.constant_names:
-            totals[name] = round(totals.get(name, 0) + coefficient, 3)
-    limits = [
-        extrapolate_curve(result.accuracies, target_accuracy)[0]
-        if result.round_count is None and len(result.accuracies) >= MIN_PLATEAU_ROUND_COUNT
-        else 1.0
-        for result in results
-    ]
-    is_measured = [not observation.is_censored for observation in observations]
-    return Calibration(
-        format_version=2,
-        model=scenario.training.model,
-        class_count=results[0].spec.held_counts.shape[1],
-        target_accuracy=target_accuracy,
-        offsets=offsets.pop(""),
-        algorithm_offsets=offsets,
-        error_model=_fit_error_model(results, target_accuracy, residuals[is_measured]),
-        max_accuracy=round(min(max(limits), 1.0), 3),
-    )
-
-
-def _observe_trial(scenario: Scenario, layout: ParameterLayout, result: TrialResult) -> Observation:
-    spec, training = result.spec, scenario.training
-    held_counts = raise_to_floor(spec.held_counts, spec.floor_count).astype(np.float64)
-    predictor = build_builtin_predictor(scenario, JobProfile(layout), spec.recipe)
-    samples = compute_expected_samples(
-        held_counts, spec.sample_total, training.get_sampler(spec.recipe.algorithm)
-    )
-    summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
-    constants = {name: float(value) for name, value in predictor.constants.items()}
-    max_round_count = MAX_EXTRAPOLATION_RATIO * len(result.accuracies)
-    round_count = (
-        result.round_count or extrapolate_curve(result.accuracies, training.target_accuracy)[1]
-    )
-    return Observation(
-        summary, constants, min(round_count, max_round_count), round_count > max_round_count
-    )
-
-
-def _fit_error_model(
-    results: Sequence[TrialResult], target_accuracy: float, residuals: FloatArray
-) -> ErrorModel:
-    """Fit the interval to the residuals, and the curve's slope to the trials that finished."""
-    distances, unit_distances = 0.0, 1e-9
-    for _, accuracies, round_count in results:
-        if round_count:
-            gaps = target_accuracy - np.array(accuracies)
-            distances += np.log(round_count / np.arange(1, round_count + 1))[gaps > 0].sum()
-            unit_distances += compute_log_distance(1.0, gaps).sum()
-    if not distances:
-        return GENERIC_ERROR_MODEL
-    # The fit absorbs about half of the degrees of freedom of so few trials.
-    deviation = math.sqrt(2 * float(np.mean(residuals**2)))
-    return ErrorModel(
-        log_half_width=round(min(max(_NORMAL_QUANTILE * deviation, MIN_LOG_HALF_WIDTH), 5), 3),
-        curve_slope=round(float(np.clip(distances / unit_distances, 1, 100)), 2),
-    )

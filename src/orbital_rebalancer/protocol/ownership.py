@@ -8,7 +8,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.records.arrays import SHIPMENT
-from orbital_rebalancer.records.tiles import compute_class_offsets
+from orbital_rebalancer.records.tiles import compute_class_offsets, compute_splitmix64
 
 
 def compute_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
@@ -117,7 +117,9 @@ class Ownership:
             raise ValueError("a transfer's tile_count is not between 1 and the tiles available")
 
         # Lay all intervals out on one axis, group by group. Each transfer takes a span of it.
-        interval_order = self._groups.argsort(kind="stable")
+        # In the order of their ids, a stock would always leave the same first owners' tiles behind.
+        keys = compute_splitmix64(self.bounds[:-1].astype(np.uint64))
+        interval_order = np.lexsort((keys, self._groups))
         axis = np.concatenate(([0], np.diff(self.bounds)[interval_order].cumsum()))
         transfer_order = groups.argsort(kind="stable")
         unused_before = (available - requested).cumsum()

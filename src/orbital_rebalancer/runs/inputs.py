@@ -16,6 +16,7 @@ from orbital_rebalancer.constellation.world import World, build_world, rebuild_w
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.landcover import list_landcover_notices
 from orbital_rebalancer.datasets.placement import place_tiles
+from orbital_rebalancer.datasets.regions import measure_regions
 from orbital_rebalancer.jobs.code_recorder import CodeRecorder
 from orbital_rebalancer.jobs.encoding import JobTables
 from orbital_rebalancer.jobs.originals import OriginalFiles, describe_originals
@@ -112,6 +113,7 @@ class Inputs:
             has_fitted_images(self.scenario, self.dataset),
             explain_unreachable_target(self.scenario, self.dataset, self.label_counts, calibration),
             None if table_counts is None else table_counts.tolist(),
+            measure_regions(self.scenario.data, self.dataset, self.label_counts, self.world),
         )
 
     def with_limits(self, scenario: Scenario) -> Self:
