@@ -25,7 +25,8 @@ def test_custody_seeds_pass_and_cover_every_fault():
 def test_release_that_rests_on_an_unread_tile_fails_the_seed(monkeypatch):
     """The history does not show latent corruption, so only the simulator can see this bug."""
     monkeypatch.setattr(SatelliteMachine, "_verify_tiles", lambda *args: iter(()))
-    assert any("deleted the last copy" in (run_seed(seed).error or "") for seed in SEEDS)
+    seeds = range(FIRST_CUSTODY_SEED, FIRST_CUSTODY_SEED + 100)  # about one in nine shows it
+    assert any("deleted the last copy" in (run_seed(seed).error or "") for seed in seeds)
 
 
 @pytest.mark.parametrize(

@@ -76,15 +76,16 @@ def review_isolation(
     assert leader is not None, "the ground calls select_candidates"
     if last.probe_end_s < math.inf:  # the ground has led since
         last = Isolation(last.return_count + 1)
-    if snapshot.follows_outage:
-        last = replace(last, follows_outage=True)
+    if snapshot.follows_outage and not last.unreachable:  # its suspects may be back since
+        last = Isolation(last.return_count, follows_outage=True)
     if not (snapshot.silent.any() or last.follows_outage):
         return Isolation(last.return_count)
     if last.unreachable or time_s < last.review_s < math.inf:
         return last
-    timeout_s = FIRST_TIMEOUT_S * TIMEOUT_RATIO**last.return_count
+    # Two consecutive reviews must agree, since a short partition may contain one of them.
+    interval_s = FIRST_TIMEOUT_S * TIMEOUT_RATIO**last.return_count / 2
     if last.review_s == math.inf:
-        return replace(last, review_s=time_s + timeout_s)
+        return replace(last, review_s=time_s + interval_s)
     span_s = min(max(FIRST_TIMEOUT_S, time_s / 4), float(world.energy.period_s.max()) / 4)
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     actual, nominal = (
@@ -99,8 +100,9 @@ def review_isolation(
         )
     own_rank, other_rank = (_rank_group(snapshot, mask) for mask in (is_connected, is_unreachable))
     if other_rank <= own_rank:
-        return Isolation(last.return_count, time_s + timeout_s)
-    last = replace(last, first_review_s=min(last.first_review_s, time_s))
+        return Isolation(last.return_count, time_s + interval_s)
+    if last.first_review_s == math.inf:
+        return replace(last, review_s=time_s + interval_s, first_review_s=time_s)
     # Nobody trains until the next Grant arrives, which goes to is_connected if the others are down.
     groups = [is_connected, is_unreachable]
     is_prompt = _compute_uplink_bits(world, without_suspects, span_s, groups) >= model_bits

@@ -118,6 +118,20 @@ def test_grant_avoids_a_relay_without_crosslinks(tmp_path, has_crashed):
     assert leaders[1] not in (0, relay)
 
 
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [build_fault("crash", (3,), 20, 9000), build_fault("partition", (0,), 125, 170)],
+        [build_fault("partition", (0,), 20, 100), build_fault("crash", (0,), 50, 170)],
+    ],
+    ids=["partition_at_a_review", "suspects_from_before_a_crash"],
+)
+def test_leader_keeps_the_lease_if_its_isolation_is_brief(tmp_path, faults):
+    contacts = write_contacts(tmp_path, list_station_rows("gs0", range(4)))
+    job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 260})
+    assert not list_returns(run_planned_job(job, faults))
+
+
 def test_leader_keeps_the_lease_if_a_minority_is_silent(tmp_path):
     cluster = run_planned_job(build_isolation_job(tmp_path), [build_fault("crash", (3,), 20, 9000)])
     assert list_holders(cluster) == [0]
