@@ -108,7 +108,7 @@ def _bound_fault_counts(
             max_missed_count += int(((is_expected | has_lost) & is_absent).sum())
         failed_count += outcome is None and len(trainers) > 0
         silenced_count += int((commit.silent & ~silent).sum())
-        amendment_count += len(plans) - 1
+        amendment_count += state.attempt  # a standby may commit without its leader's amendment
         suspects, silent = commit.get_suspects(), commit.silent
         has_lost[commit.lost["satellite"]] = True
         sizes = (commit.handoffs["stop"] - commit.handoffs["first"]).tolist()
