@@ -18,7 +18,6 @@ from orbital_rebalancer.protocol.retention import (
 )
 from orbital_rebalancer.protocol.suspicion import (
     ExpiringLinks,
-    measure_loss_share,
     update_dead_links,
 )
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
@@ -75,7 +74,7 @@ class CommittedState:
     dead_links: ExpiringLinks = ()
     """Those on which a satellite has last sensed no carrier."""
     loss_shares: tuple[float, ...] = ()
-    """Of the last rounds in orbit, unless all are 0. See measure_loss_share."""
+    """Of the last rounds in orbit, unless all are 0. See Commit.loss_share."""
     slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
@@ -169,7 +168,7 @@ class CommittedState:
         missed_hops = commit.missed_hops[0] if commit.missed_hops else None
         if commit.leader is None or missed_hops is None or len(plan.schedule.training) == 0:
             return self.loss_shares
-        shares = *self.loss_shares, measure_loss_share(plan.schedule, missed_hops)
+        shares = *self.loss_shares, commit.loss_share or 0.0
         return shares[-LOSS_ROUND_COUNT:] if any(shares[-LOSS_ROUND_COUNT:]) else ()
 
     def _add_version(self, model: ModelVersion, time_s: float) -> "CommittedState":

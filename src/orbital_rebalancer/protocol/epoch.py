@@ -56,6 +56,7 @@ class EpochOutcome:
         self.outage_s = self._deferred_outage_s = 0.0
         """The coordinator outage that follows the last plan's deadline."""
         self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
+        self._loss_share = 0.0
         self._failures = KnownFailures(
             committed.silent, committed.suspects, committed.failed_links, committed.dead_links
         )
@@ -80,6 +81,11 @@ class EpochOutcome:
         """Infer failures from the hops of the last plan that are known to have timed out."""
         self._missed_hops[len(self.plans) - 1] = tuple(sorted(missed_hops))
         self._failures = infer_failures(self._failures, self.plans[-1].schedule, missed_hops)
+
+    def measure_loss_share(self) -> None:
+        """Set Commit.loss_share. Call this after the first attempt, before any amendment."""
+        if len(trainers := self.plans[0].schedule.training["satellite"]):
+            self._loss_share = float(np.mean(~self.get_collected()[trainers]))
 
     def _build_mask(self, satellites: list[int]) -> BoolArray:
         mask = np.zeros(len(self._committed.silent), bool)
@@ -265,6 +271,7 @@ class EpochOutcome:
             refusals=tuple(self._list_refusals()),
             reported=reported,
             measured_rates=collect_measured_rates(self.total.reports.values()) or msgspec.UNSET,
+            loss_share=self._loss_share or msgspec.UNSET,
             missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),
             silent=self._failures.silent,
             suspects=self._failures.suspects,

@@ -43,14 +43,6 @@ def _find_responders(reduce_parents: dict[int, int], missing: set[int]) -> set[i
     return reduce_parents.keys() - lost
 
 
-def measure_loss_share(schedule: Schedule, missed_hops: Iterable[MissedHop]) -> float:
-    """Return the share of the reports of schedule that missed_hops have cut off."""
-    if not (missing := {source for kind, source, _ in missed_hops if kind == HopKind.REDUCE}):
-        return 0.0
-    reduce_parents = _map_parents(schedule.hops, HopKind.REDUCE)
-    return 1 - len(_find_responders(reduce_parents, missing)) / len(reduce_parents)
-
-
 def _order_ends(first: int, second: int) -> tuple[int, int]:
     return min(first, second), max(first, second)
 

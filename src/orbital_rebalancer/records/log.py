@@ -196,6 +196,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """(satellite, first, stop) of copies that the plan did not list. They are retained from now."""
     measured_rates: tuple[MeasuredRate, ...] | msgspec.UnsetType = msgspec.UNSET
     """The slow links and processors that the reports name, if any."""
+    loss_share: float | msgspec.UnsetType = msgspec.UNSET
+    """In orbit, the share of the trainers whose update or report the first attempt lost, if any."""
 
     def get_measured_rates(self) -> tuple[MeasuredRate, ...]:
         return self.measured_rates or ()

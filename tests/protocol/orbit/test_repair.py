@@ -16,6 +16,8 @@ from orbit_support import (
 )
 from world_support import build_rate_fault
 
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.summary import _bound_fault_counts
 from orbital_rebalancer.protocol import model_server
 from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.orbit import repair
@@ -104,6 +106,20 @@ def test_only_repeated_losses_open_windows(tmp_path, fault_count):
     assert has_window[:7] == [False, False, *[fault_count == 2] * 3, False, False]
 
 
+def test_broken_sum_counts_as_a_loss_even_if_it_is_repaired(job):
+    """The relay's report arrives, but without its update."""
+    faults = [LINK_DROP]
+    plan = [item for item in list_records(run_lossy_job(job, faults), Plan) if item.round][1]
+    hops = plan.schedule.hops
+    (hop,) = hops[(hops["kind"] == HopKind.REDUCE) & (hops["source"] == 3)]
+    break_s = float(hop["start_s"] + hop["end_s"]) / 2
+    faults.append(build_fault("link_drop", (int(hop["target"]), 3), break_s, 9000))
+    commits = list_records(run_lossy_job(job, faults), Commit)
+    commit = next(item for item in commits if item.epoch == plan.epoch)
+    assert commit.round.contributions["satellite"].tolist() == [0, 1, 2, 3]
+    assert commit.loss_share == 2 / 4
+
+
 def interrupt_window(job, kind, targets, duration_s):
     """Return the faults of a repair, and one that begins during its first hops."""
     hops = list_amendments(run_lossy_job(job, [LINK_DROP], (1,)))[0].schedule.hops
@@ -139,6 +155,22 @@ def test_restart_during_an_interrupted_repair_gives_the_same_run(job, name):
         cluster.restart_job()
         assert list_payloads(finish_job(cluster)) == list_payloads(expected), f"{stop_step=}"
         assert get_violation_codes(cluster) == set(), f"{stop_step=}"
+
+
+@pytest.mark.parametrize("name", INTERRUPTIONS)
+def test_check_counts_only_the_amendments_in_the_committed_chain(job, monkeypatch, name):
+    """A standby may commit an epoch without knowing its amendment."""
+    cluster, logs = run_lossy_job(job, interrupt_window(job, *INTERRUPTIONS[name]), (1,)), []
+
+    @wrap_function(monkeypatch, LogReplay, "__init__")
+    def store_log(original, log, *arguments):
+        original(log, *arguments)
+        logs.append(log)
+
+    assert get_violation_codes(cluster) == set()
+    states = logs[0].head.list_ancestors()
+    count = sum(isinstance(state.record, Plan) and state.record.attempt > 0 for state in states)
+    assert _bound_fault_counts(logs[0], states)["amendment_count"] == (count, count)
 
 
 def list_payloads(cluster):

@@ -45,6 +45,7 @@ def repair_round(
 
     journaled holds the entries that an interrupted execution has appended after that plan.
     """
+    outcome.measure_loss_share()
     window_s = find_repair_window(outcome.plans[0].schedule)
     if window_s is None or not (yield AdvanceTime(window_s[0])):
         return
