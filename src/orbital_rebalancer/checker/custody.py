@@ -38,6 +38,7 @@ class CustodyContext(NamedTuple):
     leases: LeaseCheck
     has_faults: bool
     """The scenario injects faults, so a gap in the history may hide a DiskDamaged."""
+    is_preinstalled: bool = False
 
 
 class Custody:
@@ -47,7 +48,8 @@ class Custody:
         self, satellite: int, max_tile_count: float, context: CustodyContext, findings: Findings
     ) -> None:
         self._satellite, self._max_tile_count, self._findings = satellite, max_tile_count, findings
-        self._log, ownership, self._history, self._leases, self._has_faults = context
+        self._log, ownership, self._history, self._leases, self._has_faults = context[:5]
+        self._is_preinstalled = context.is_preinstalled
         self._ownership, self._owned = ownership, ownership.tiles[satellite]
         self._committed_changes = [
             (epoch, change)
@@ -200,7 +202,7 @@ class Custody:
         """A broadcast may omit the frozen weights only for a trainer that has received them."""
         if not self._log.epochs[epoch - 1].plans[0].schedule.get_recipe().omits_frozen:
             self._has_frozen_weights = True
-        elif not self._has_frozen_weights:
+        elif not (self._has_frozen_weights or self._is_preinstalled):
             message = f"epoch {epoch}: satellite {self._satellite} lacks the frozen weights"
             is_in_gap = self._history.has_gap_between(0, epoch)
             self._findings.add_missing_evidence("wrong-base-model", message, is_in_gap)

@@ -37,6 +37,7 @@ class LeaseCheck:
         bundles: BundleCheck,
         overhead_s: float,
         findings: Findings,
+        is_preinstalled: bool = False,
     ) -> None:
         """overhead_s is ground.round_overhead_s. Before format 8, most checkpoints omitted it."""
         self._overhead_s = overhead_s if log.genesis.format_version >= 8 else 0.0
@@ -55,7 +56,13 @@ class LeaseCheck:
         self._encodings = {event.data_hash: event for event in history.list_events(ModelEncoded)}
         element_counts = (event.element_count for event in self._encodings.values())
         self._model_byte_count = 4 * max(element_counts, default=0)
-        self._is_pretrained = any(event.is_pretrained for event in self._encodings.values())
+        is_pretrained = any(event.is_pretrained for event in self._encodings.values())
+        self._needs_initial_weights = is_pretrained and not is_preinstalled
+        self._empty_broadcast_hashes = {
+            epoch.spec.broadcast_hash
+            for epoch in log.epochs
+            if epoch.spec and epoch.plans[0].schedule.get_recipe().omits_model
+        }
         self._step_ends_s: dict[tuple[int, int], float] = {}
         """By standby and epoch."""
         self._uplinks = sorted(
@@ -126,8 +133,8 @@ class LeaseCheck:
 
     def _has_state(self, node: int, round_epoch: int, time_s: float) -> bool:
         """Whether node can hold the server's state after the round of round_epoch at time_s."""
-        if round_epoch == 0 and not self._is_pretrained:
-            return True  # untrained weights follow from the seed
+        if round_epoch == 0 and not self._needs_initial_weights:
+            return True  # they are preinstalled, or follow from the seed
         if round_epoch and self._log.epochs[round_epoch - 1].plans[0].schedule.leader == node:
             return True
         if self._step_ends_s.get((node, round_epoch), math.inf) <= time_s + TIME_TOLERANCE_S:
@@ -143,13 +150,25 @@ class LeaseCheck:
         """Whether the model of a lease came with its Grant, or node has relayed that checkpoint."""
         if round_epoch == 0:
             return self._has_state(node, 0, time_s)
-        byte_count = min((event.byte_count for event in self._encodings.values()), default=0)
+        byte_count = self._count_version_bytes(round_epoch)
         return self._has_tensor(node, round_epoch, byte_count, lease_s, time_s) or any(
             bundle.find_completion_s(node) <= time_s
             for version in self._log.versions
             if version.checkpoint and version.state.round_epoch == round_epoch
             if (bundle := self._bundles.bundles.get(version.checkpoint.bundle))
         )
+
+    def _count_version_bytes(self, round_epoch: int) -> int:
+        """Return the size of the shortest encoding of a model in the stage of that round."""
+        spec = self._log.epochs[round_epoch - 1].spec
+        broadcast = self._encodings.get(spec.broadcast_hash) if spec else None
+        byte_counts = (
+            event.byte_count
+            for event in self._encodings.values()
+            if broadcast is None or event.element_count == broadcast.element_count
+            if event.data_hash not in self._empty_broadcast_hashes
+        )
+        return min(byte_counts, default=0)
 
     def _check_repeated_step(self, step: StepRepeated) -> None:
         if (step.epoch, 0) not in self._log.plans:

@@ -37,7 +37,7 @@ from orbital_rebalancer.checker.processors import (
 )
 from orbital_rebalancer.checker.repeats import check_parcel_repeats, check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
-from orbital_rebalancer.checker.stages import check_stages
+from orbital_rebalancer.checker.stages import check_preinstalled_weights, check_stages
 from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.summary import select_results
 from orbital_rebalancer.checker.tile_set import count_tiles
@@ -85,7 +85,9 @@ class Replay:
             log, history, contacts, nominal_ratio, self._rates, is_lost, findings
         )
         overhead_s = scenario.ground.round_overhead_s
-        self._leases = LeaseCheck(log, history, self._bundles, overhead_s, findings)
+        self._leases = LeaseCheck(
+            log, history, self._bundles, overhead_s, findings, scenario.training.preinstalled
+        )
         self._energy = EnergyCheck(
             world, log, history, self._traffic, self._bundles, self._rates, findings
         )
@@ -135,6 +137,7 @@ class Replay:
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             check_training_charges(self._scenario, log, rates, findings)
             check_stages(log, history, findings)
+            check_preinstalled_weights(log, self._scenario.training.preinstalled, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)
@@ -179,7 +182,14 @@ class Replay:
     ) -> tuple[Findings, DebitSummary]:
         """Check the battery, the tile events and the final store of each of satellites."""
         history, has_faults, findings = self._history, self._scenario.faults.has_faults, Findings()
-        context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
+        context = CustodyContext(
+            self._log,
+            self._ownership,
+            history,
+            self._leases,
+            has_faults,
+            self._scenario.training.preinstalled,
+        )
         computations = np.concatenate((self._intervals, self._debited_steps))
         actions = self._energy.list_actions(satellites, computations)
         end_s, summaries = self._mission_time_s, []

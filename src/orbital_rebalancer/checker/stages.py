@@ -35,6 +35,38 @@ def check_stages(log: LogReplay, history: History, findings: Findings) -> None:
             findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
 
 
+def check_preinstalled_weights(log: LogReplay, is_preinstalled: bool, findings: Findings) -> None:
+    """Only preinstalled weights may be left out of a broadcast, and only while they are current."""
+    is_unchanged = {0: True}
+    """By epoch, whether its round has left all but a stage's own vector as it was installed."""
+    for epoch in log.epochs:
+        recipe, error = epoch.plans[0].schedule.get_recipe(), ""
+        if epoch.spec is None:
+            continue
+        is_base_unchanged = is_unchanged.get(epoch.base.round_epoch, False)
+        is_unchanged[epoch.number] = is_base_unchanged and recipe.stage.needs_initial_weights
+        if (recipe.omits_model or recipe.stage.needs_initial_weights) and not is_preinstalled:
+            error = "the broadcast omits initial weights, but training.preinstalled is false"
+        elif recipe.omits_model and epoch.base.round_count:
+            error = f"the broadcast omits the model of round {epoch.base.round_count}"
+        elif recipe.stage.needs_initial_weights and not is_base_unchanged:
+            error = f"the stage {recipe.stage.name} omits weights that an earlier round changed"
+        elif recipe.stage is Stage.HEAD and epoch.base.round_count:
+            error = "the stage HEAD follows another round"
+        if error:
+            findings.add_violation("wrong-base-model", f"epoch {epoch.number}: {error}")
+
+
+def _count_head_work(model: ModelShape) -> tuple[float, int, int]:
+    """Return a sample's operations, the classifier's values and the features' moments."""
+    if model.head is None:
+        return math.nan, 0, 0
+    feature_count, class_count = model.head.feature_count, model.head.class_count
+    # A backward pass takes at most twice the operations of the forward pass.
+    flops = max(model.head.forward_flops, model.sample_flops / 3) + 2 * feature_count * class_count
+    return flops, (feature_count + 1) * class_count, math.comb(feature_count + 1, 2)
+
+
 def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | None) -> str:
     assert spec.trainer_work is not None
     pass_flops, model = spec.trainer_work.pass_flops, spec.trainer_work.whole_model
@@ -48,20 +80,31 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
         return (
             f"a sample of {stage.name} cannot have {flops:g} of {model.sample_flops:g} operations"
         )
-    for kernel in model.kernels:
+    moment_count = expansion_flops = 0
+    if stage is Stage.HEAD:
+        flops, value_count, moment_count = _count_head_work(model)
+    for kernel in model.kernels if stage is not Stage.HEAD else ():
         tap_count, channel_pair_count = kernel.size**2, kernel.input_count * kernel.output_count
         if stage is Stage.DERIVATIVES and tap_count == 4:
             continue
         filter_count = 3 if stage is Stage.DERIVATIVES else 1
         omitted_count = (tap_count - filter_count) * channel_pair_count
         value_count -= omitted_count
-        flops += 2 * _count_filter_flops(kernel, stage) - 6 * omitted_count * kernel.position_count
+        saved_flops = 2 * omitted_count * kernel.position_count
+        if stage is Stage.TIED_UPDATE:  # The forward pass and the input's gradient stay whole.
+            flops += _count_filter_flops(kernel, stage) - saved_flops
+            expansion_flops += 2 * tap_count * channel_pair_count
+        else:
+            flops += 2 * _count_filter_flops(kernel, stage) - 3 * saved_flops
     if not math.isclose(pass_flops, flops, rel_tol=RELATIVE_TOLERANCE):
         return f"a sample is charged {pass_flops:g} operations, but {stage.name} has {flops:g}"
     if element_count not in (None, value_count):
         return f"the broadcast has {element_count} values, but {stage.name} has {value_count}"
-    if spec.value_count + spec.exact_count < value_count:
-        return f"an update has fewer than the {value_count} values of {stage.name}"
+    if spec.value_count + spec.exact_count < value_count + moment_count:
+        return f"an update has fewer than the {value_count + moment_count} values of {stage.name}"
+    per_sample, per_round = spec.trainer_work.parameter_flops
+    if per_sample < 2 * moment_count or per_round < expansion_flops:
+        return f"a trainer is not charged for the moments or the kernels of {stage.name}"
     return ""
 
 

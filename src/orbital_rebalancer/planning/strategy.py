@@ -38,7 +38,7 @@ from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
-from orbital_rebalancer.training.stages import list_stages
+from orbital_rebalancer.training.stages import adapt_recipe, list_stages
 
 BASELINE_POLICIES = "floor:100", "full"
 """The fixed policies that are among the candidates of "planned", besides "none"."""
@@ -84,15 +84,18 @@ class Strategy:
         targets = np.full_like(label_counts, 100), compute_balanced_counts(label_counts)
         self.baseline_targets = dict(zip(BASELINE_POLICIES, targets, strict=True))
 
-        def build_option(recipe: Recipe, stage: Stage) -> TrainingOption:
-            recipe = msgspec.structs.replace(recipe, omits_frozen=omits_frozen, stage=stage)
+        def build_option(recipe: Recipe, stage: Stage, omits_model: bool = False) -> TrainingOption:
+            recipe = msgspec.structs.replace(
+                adapt_recipe(recipe, stage), omits_frozen=omits_frozen, omits_model=omits_model
+            )
             cost = compute_round_cost(recipe, profile.layout, scenario, world.median_tiles_per_s)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
             demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
 
         layout = profile.layout
-        self._is_pretrained = layout.is_pretrained
+        omits_frozen |= layout.preinstalled is not None and bool(layout.frozen)
+        self._needs_uplink = layout.needs_uplink
         self.max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
         ground_recipes, orbit_recipes = (
             {
@@ -109,13 +112,31 @@ class Strategy:
             for stage in self.stages
             for is_in_orbit, recipes in enumerate((ground_recipes, ground_recipes | orbit_recipes))
         }
+        self._first_options = {
+            is_in_orbit: [build_option(option.recipe, stage, True) for option in options]
+            for (stage, is_in_orbit), options in self._options.items()
+            if stage is self.stages[0] and layout.preinstalled is not None
+        }
 
     def get_option(self, action: Action, stage: Stage = Stage.WHOLE) -> TrainingOption:
         return self._options[stage, action.is_in_orbit][action.option_index]
 
+    def _get_search_options(self, state: PlannerState, is_in_orbit: bool) -> list[TrainingOption]:
+        """Return the options of the present stage. Stage.HEAD has one round, so it is skipped."""
+        stage = state.stage_progress.stage
+        return self._options[self.stages[1] if stage is Stage.HEAD else stage, is_in_orbit]
+
+    def omits_model(self, state: PlannerState) -> bool:
+        """Return whether the next round is the one that starts from the preinstalled weights."""
+        is_first = state.stage_progress.stage is self.stages[0] and not state.progress.round_count
+        return is_first and bool(self._first_options)
+
     def get_current_option(self, state: PlannerState) -> TrainingOption:
         """Return the option of the next round: that of the decision, in the present stage."""
-        return self.get_option(state.decision.action, state.stage_progress.stage)
+        action, stage = state.decision.action, state.stage_progress.stage
+        if self.omits_model(state):
+            return self._first_options[action.is_in_orbit][action.option_index]
+        return self.get_option(action, stage)
 
     def list_stage_costs(self, state: PlannerState) -> list[RoundCost]:
         """Return the decision's cost in the present stage and in each later one."""
@@ -184,9 +205,7 @@ class Strategy:
         kept, switched = remaining + restart * (not is_running), min(remaining, 1) + restart
         remaining_progress = {
             index: kept if index == current else switched
-            for index, (recipe, _, _) in enumerate(
-                self._options[state.stage_progress.stage, is_in_orbit]
-            )
+            for index, (recipe, _, _) in enumerate(self._get_search_options(state, is_in_orbit))
             if recipe.algorithm in self._algorithms[is_in_orbit]
             if is_open or index == current or sends_one_gradient(recipe.algorithm)
             if index <= current or not is_running
@@ -198,7 +217,7 @@ class Strategy:
             snapshot,
             self.initial_counts,
             Cohorts(timeline, state.path if is_in_orbit else None, False),
-            self._options[state.stage_progress.stage, is_in_orbit],
+            self._get_search_options(state, is_in_orbit),
             remaining_progress,
             state.missed_progress,
             dict(self.baseline_targets),
@@ -221,10 +240,10 @@ class Strategy:
         )
 
     def count_granted_model_bits(self, snapshot: PlannerInput, state: PlannerState) -> float:
-        """Return the size of the model in a new lease. An untrained one follows from the seed."""
+        """Return the size of the model in a new lease. The holder may have the initial one."""
         if snapshot.has_kept_model:
             return 0.0
-        size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
+        size_ratio = self._needs_uplink or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
         size_ratio *= self.get_current_option(state).demand.cost.model_share
         return size_ratio * 8 * self.scenario.training.model_bytes
 
@@ -288,7 +307,7 @@ class Strategy:
 
     def update_path(self, snapshot: PlannerInput, state: PlannerState) -> LeaderPath:
         """Return state.path if it still applies, and otherwise a new one with the same rules."""
-        _, predictor, demand = self._options[state.stage_progress.stage, True][
+        _, predictor, demand = self._get_search_options(state, True)[
             state.decision.action.option_index
         ]
         uplink_s = 0.0
@@ -313,7 +332,7 @@ class Strategy:
         """Return update_path for a roll-out, in which no failure isolates the leader."""
         if snapshot.leader is None:
             return self.update_path(snapshot, state)
-        _, predictor, demand = self._options[state.stage_progress.stage, True][
+        _, predictor, demand = self._get_search_options(state, True)[
             state.decision.action.option_index
         ]
         path = self.leaders.renew_path(

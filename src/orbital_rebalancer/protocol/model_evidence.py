@@ -8,8 +8,8 @@ from xxhash import xxh3_64_intdigest
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.records.history import ModelEncoded
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.training.components import decode_sent_weights
 from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.round import get_components
 from orbital_rebalancer.training.server_state import ServerState
 from orbital_rebalancer.training.stages import convert_state, get_stage_layout
 
@@ -52,10 +52,10 @@ def describe_broadcast(
 ) -> ModelEncoded:
     """Decode broadcast as a trainer does, and compare it with the start point of state."""
     state = convert_state(layout, state, recipe.stage)
+    received = decode_sent_weights(layout, recipe, broadcast)
     layout, exact = get_stage_layout(layout, recipe.stage), state["parameters"]
     if (last_step := state.get(f"{recipe.algorithm}/last_step")) is not None:
         exact = exact + recipe.lookahead * last_step
-    received = get_components(layout, recipe).broadcast_codec.decode(broadcast)
     return describe_encoding(
         layout, broadcast, recipe.broadcast_bits, received.source_hash, exact, received.parameters
     )

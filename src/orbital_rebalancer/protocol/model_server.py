@@ -169,8 +169,8 @@ class ModelServer:
         return label_state(initialize_state(parameters), stage)
 
     def publish_weights(self, round_count: int) -> Effects[bytes]:
-        """Return the model for a lease's holder. An untrained one follows from the seed."""
-        if self._layout.is_pretrained:
+        """Return the model for a lease's holder. It may have the initial one already."""
+        if self._layout.needs_uplink:
             return get_published_parameters(self.state).tobytes()
         if round_count == 0:
             return b""
@@ -179,7 +179,7 @@ class ModelServer:
 
     def restart_from_weights(self, weights: bytes, round_count: int) -> None:
         """Start with an empty optimizer from the result of publish_weights."""
-        if self._layout.is_pretrained:
+        if self._layout.needs_uplink:
             parameters = np.frombuffer(weights, np.float32).copy()
             self._restart_optimizer(initialize_state(parameters), round_count)
         elif round_count:

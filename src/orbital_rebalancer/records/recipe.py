@@ -18,6 +18,13 @@ class Stage(IntEnum):
     DERIVATIVES = 2  # a kernel above 2 x 2 also has that filter's two derivatives
     SMALL_CROP = 3  # TIED, on a random crop of each sample
     LARGE_CROP = 4
+    HEAD = 5  # the classifier alone, which is solved from a preinstalled model's features
+    TIED_UPDATE = 6  # a kernel is the preinstalled one, plus the binomial filter times a matrix
+
+    @property
+    def needs_initial_weights(self) -> bool:
+        """Whether the stage's vector only describes a change of the preinstalled weights."""
+        return self in (Stage.HEAD, Stage.TIED_UPDATE)
 
     @property
     def side_share(self) -> float:
@@ -44,6 +51,8 @@ class Recipe(
     broadcast_bits: float = FLOAT_BITS
     omits_frozen: bool = False
     """Whether the broadcast leaves out the frozen weights, which every trainer already holds."""
+    omits_model: bool = False
+    """Whether it has no weights at all, because the round starts from the preinstalled ones."""
     update_bits: int = EXACT_BITS
     range_headroom: float = 2.0
     """A tensor's range over the largest magnitude of any satellite in the round before."""

@@ -21,7 +21,16 @@ class Kernel(msgspec.Struct, frozen=True, array_like=True):
     """Of one tile's output."""
 
 
-class ModelShape(msgspec.Struct, frozen=True, array_like=True):
+class HeadShape(msgspec.Struct, frozen=True, array_like=True):
+    """A linear classifier with a bias, which Stage.HEAD solves."""
+
+    feature_count: int
+    class_count: int
+    forward_flops: float
+    """Of one sample's forward pass through the whole model."""
+
+
+class ModelShape(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What the operations and sizes of a stage follow from."""
 
     sample_flops: float
@@ -31,6 +40,7 @@ class ModelShape(msgspec.Struct, frozen=True, array_like=True):
     trained_count: int
     """The elements of the whole model's flat vector that are not frozen."""
     kernels: tuple[Kernel, ...]
+    head: HeadShape | None = None
 
 
 class TrainerWork(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -253,6 +253,9 @@ class TrainingSettings(Section, frozen=True):
     initial_model: Annotated[
         str | None, describe_file("A safetensors file or a run directory to start from.")
     ] = None
+    preinstalled: Annotated[
+        bool, describe_key("Every satellite has the initial weights, so they are never sent.")
+    ] = False
     algorithm: Annotated[
         str, describe_key('"auto", the name of an algorithm, or "package.module:name".')
     ] = "auto"
@@ -263,6 +266,20 @@ class TrainingSettings(Section, frozen=True):
             'them as progress slows. "auto" does so if the planner chooses the algorithm.'
         ),
     ] = "auto"
+    solve_head: Annotated[
+        bool,
+        describe_key(
+            "The first round solves a new classifier from the features of a pretrained, "
+            "preinstalled model. This applies only if the planner chooses the algorithm."
+        ),
+    ] = True
+    tie_updates: Annotated[
+        bool,
+        describe_key(
+            "The kernels of a pretrained, preinstalled model first change only by a fixed filter "
+            "times a matrix. This applies only if the planner chooses the algorithm."
+        ),
+    ] = True
     aggregator: Annotated[
         Literal["auto", "ground", "orbit"],
         describe_key('Where the leader runs. With "auto" the planner chooses.'),
@@ -374,6 +391,11 @@ class TrainingSettings(Section, frozen=True):
             return self.sampler
         is_pooled = (algorithm or self.get_named_algorithm()) in (None, *ONE_GRADIENT_ALGORITHMS)
         return "pooled" if is_pooled else "quota"
+
+    @property
+    def describes_local_sgd(self) -> bool:
+        """Whether a key is set that only local SGD reads, so that "auto" must choose that."""
+        return bool(self.learning_rate or self.gradient_clip or self.logit_adjustment)
 
     def get_named_algorithm(self) -> str | None:
         """Return the algorithm that the scenario prescribes, or None if the planner chooses."""

@@ -50,12 +50,15 @@ class BroadcastCodec:
         layout: ParameterLayout,
         range_count: int,
         vector_names: tuple[str, ...],
+        omits_model: bool = False,
     ) -> None:
+        """With omits_model no vector is encoded, and each decodes to zeros."""
         self.model_codec = model_codec
         self._size, self._class_count = layout.size, layout.class_count
         self._vector_names = vector_names
         self._header_bytes = HASH_BYTES + 4 * (SCALAR_COUNT + layout.class_count + range_count)
-        self.byte_count = self._header_bytes + (1 + len(vector_names)) * self.model_codec.byte_count
+        self.vector_count = 0 if omits_model else 1 + len(vector_names)
+        self.byte_count = self._header_bytes + self.vector_count * self.model_codec.byte_count
 
     def encode(self, broadcast: Broadcast, factors: MatrixFactors) -> ByteArray:
         scalars = [
@@ -68,9 +71,8 @@ class BroadcastCodec:
             [scalars, broadcast.class_counts, broadcast.grid.ranges], dtype=np.float32
         )
         vectors = [broadcast.server_vectors[name] for name in self._vector_names]
-        parts = [
-            self.model_codec.encode(vector, factors) for vector in [broadcast.parameters, *vectors]
-        ]
+        vectors = [broadcast.parameters, *vectors][: self.vector_count]
+        parts = [self.model_codec.encode(vector, factors) for vector in vectors]
         source_hash = np.array([broadcast.source_hash], "<u8")
         return np.concatenate([source_hash.view(np.uint8), header.view(np.uint8), *parts])
 
@@ -78,10 +80,10 @@ class BroadcastCodec:
         if len(payload) != self.byte_count:
             raise ValueError(f"expected a broadcast of {self.byte_count} bytes, got {len(payload)}")
         header = payload[HASH_BYTES : self._header_bytes].view(np.float32)
-        vectors, part_bytes = [], self.model_codec.byte_count
-        for start in range(self._header_bytes, self.byte_count, part_bytes):
-            vectors.append(np.zeros(self._size, np.float32))
-            self.model_codec.decode(payload[start : start + part_bytes], vectors[-1])
+        vectors = [np.zeros(self._size, np.float32) for _ in range(1 + len(self._vector_names))]
+        part_bytes = self.model_codec.byte_count
+        for index, start in enumerate(range(self._header_bytes, self.byte_count, part_bytes)):
+            self.model_codec.decode(payload[start : start + part_bytes], vectors[index])
         rate_factor, weight_unit, seed, needs_moments = header[:SCALAR_COUNT].tolist()
         return Broadcast(
             int.from_bytes(payload[:HASH_BYTES].data, "little"),

@@ -4,7 +4,7 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.records.recipe import FLOAT_BITS, Stage
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model_codec import GridCodec
-from orbital_rebalancer.training.stages import get_stage_layout
+from orbital_rebalancer.training.stages import get_stage_layout, list_possible_stages
 
 CHECKPOINT_BITS = 8
 """The narrowest width that costs no accuracy (journal/broadcast-quantization.md)."""
@@ -18,7 +18,7 @@ def encode_checkpoint(layout: ParameterLayout, parameters: Float32Array, bits: i
 
 def find_checkpoint_stage(layout: ParameterLayout, byte_count: int, bits: int) -> Stage:
     """Return the stage of a checkpoint of layout. Stages of equal size have equal layouts."""
-    for stage in dict.fromkeys(stage.uncropped for stage in Stage):
+    for stage in dict.fromkeys(stage.uncropped for stage in list_possible_stages(layout)[::-1]):
         if GridCodec(get_stage_layout(layout, stage), bits).byte_count == byte_count:
             return stage
     raise ValueError(f"no stage of the model has a checkpoint of {byte_count} bytes")

@@ -6,9 +6,10 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import ByteArray
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.training.algorithms.factor_reporter import ensure_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
+from orbital_rebalancer.training.algorithms.head import HEAD_ALGORITHM
 from orbital_rebalancer.training.algorithms.interface import (
     ClientAlgorithm,
     ServerOptimizer,
@@ -25,7 +26,7 @@ from orbital_rebalancer.training.model_codec import (
     ModelCodec,
 )
 from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
-from orbital_rebalancer.training.stages import get_stage_layout
+from orbital_rebalancer.training.stages import get_stage_layout, project_parameters
 from orbital_rebalancer.training.statistic_codec import StatisticCodec
 from orbital_rebalancer.training.update_codec import (
     StochasticCodec,
@@ -45,7 +46,8 @@ class RoundComponents(NamedTuple):
 @lru_cache(maxsize=64)
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     """layout is the whole model's. The components have that of recipe.stage."""
-    layout, algorithm = get_stage_layout(layout, recipe.stage), load_algorithm(recipe.algorithm)
+    layout = get_stage_layout(layout, recipe.stage)
+    algorithm = HEAD_ALGORITHM if recipe.stage is Stage.HEAD else load_algorithm(recipe.algorithm)
     with fork_random_states(b"constructor"):
         client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
     if recipe.algorithm not in ALGORITHMS:
@@ -79,16 +81,28 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     if recipe.scales_statistics and isinstance(update_codec, StochasticCodec):
         update_codec = StatisticCodec(update_codec, shapes, factor_shapes)
     broadcast_codec = BroadcastCodec(
-        model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names
+        model_codec,
+        layout,
+        len(update_codec.initial_ranges),
+        server.broadcast_names,
+        recipe.omits_model,
     )
     return RoundComponents(client, server, update_codec, broadcast_codec, is_shaped)
 
 
+def decode_sent_weights(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> Broadcast:
+    """Return the broadcast, with the preinstalled weights if recipe.omits_model."""
+    received = get_components(layout, recipe).broadcast_codec.decode(broadcast)
+    if recipe.omits_model:
+        initial = layout.get_preinstalled_vector()
+        received.parameters[:] = project_parameters(layout, recipe.stage, initial)
+    return received
+
+
 def decode_broadcast(model: Model, recipe: Recipe, broadcast: ByteArray) -> Broadcast:
     """Return the broadcast with its frozen weights, also if recipe.omits_frozen."""
-    received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
-    if recipe.omits_frozen:
-        segments = get_stage_layout(model.layout, recipe.stage).frozen
+    received = decode_sent_weights(model.layout, recipe, broadcast)
+    if recipe.omits_frozen and (segments := get_stage_layout(model.layout, recipe.stage).frozen):
         for segment, values in zip(segments, model.frozen_weights, strict=True):
             segment.write(received.parameters, values)
     return received

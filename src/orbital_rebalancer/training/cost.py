@@ -19,7 +19,11 @@ from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import count_packed_bytes
 from orbital_rebalancer.training.round import count_exact_values, get_components
 from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
-from orbital_rebalancer.training.stages import describe_model, get_stage_layout
+from orbital_rebalancer.training.stages import (
+    count_expansion_flops,
+    describe_model,
+    get_stage_layout,
+)
 from orbital_rebalancer.training.whitening import count_whitening_flops
 
 
@@ -55,16 +59,16 @@ def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
 
 
 def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
-    client, server, _, broadcast_codec, _ = get_components(layout, recipe)
+    client, _, _, broadcast_codec, _ = get_components(layout, recipe)
     sample_flops, round_flops = map(float, client.count_parameter_flops())
     sample_tile_flops, round_tile_flops = map(float, client.count_flops())
     moment_flops, _ = count_whitening_flops(client.layout, recipe)
-    vector_count = 1 + len(server.broadcast_names)
+    round_flops += count_expansion_flops(layout, recipe.stage)
     return TrainerWork(
         pass_flops=float(client.layout.sample_flops),
         tile_flops=(sample_tile_flops, round_tile_flops),
         parameter_flops=(sample_flops, round_flops + moment_flops),
-        decoded_value_count=vector_count * broadcast_codec.model_codec.value_count,
+        decoded_value_count=broadcast_codec.vector_count * broadcast_codec.model_codec.value_count,
         whole_model=None if recipe.stage is Stage.WHOLE else describe_model(layout, recipe.stage),
     )
 
@@ -78,13 +82,13 @@ def _count_codec_flops(recipe: Recipe, layout: ParameterLayout) -> float:
 
 def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
     """Return the real operations from the sum of the updates to the next broadcast."""
-    client, server, _, _, is_shaped = get_components(layout, recipe)
+    client, server, _, broadcast_codec, is_shaped = get_components(layout, recipe)
     _, whitening_flops = count_whitening_flops(server.layout, recipe)
     flops = server.count_flops() + _count_codec_flops(recipe, layout) + whitening_flops
     if is_shaped:
         factor_flops = count_factor_flops(client.layout, client.recipe)
         shaping_flops = 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
-        flops += (1 + len(server.broadcast_names)) * shaping_flops
+        flops += broadcast_codec.vector_count * shaping_flops
     return float(flops)
 
 

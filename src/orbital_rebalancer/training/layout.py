@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
+from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.base.parallel import map_in_threads
@@ -58,6 +59,8 @@ class Matrix:
     """Applications per tile, such as output positions. 0 if no LayerObserver sees this layer."""
     kernel: Kernel | None = None
     """Set if the model can execute this convolution with tied taps."""
+    base_norms: tuple[float, ...] = ()
+    """In Stage.TIED_UPDATE, the norm of each output of the kernel that this matrix changes."""
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -107,6 +110,16 @@ class Crop:
     matrices: tuple[Matrix, ...]
 
 
+@dataclass(init=False, unsafe_hash=True)
+class InitialWeights:
+    """The whole model's flat vector of version 0. Only its digest is compared or encoded."""
+
+    digest: str
+
+    def __init__(self, vector: Float32Array) -> None:
+        self.vector, self.digest = vector, xxh3_128_hexdigest(vector.data)
+
+
 @dataclass(frozen=True)
 class ParameterLayout:
     """Elements of the flat vector that are in no matrix, vector or buffer are frozen."""
@@ -136,6 +149,22 @@ class ParameterLayout:
     stage: Stage = Stage.WHOLE
     omitted_count: int = 0
     """How much longer the whole model's flat vector is."""
+    can_fine_tune_in_stages: bool = False
+    """Whether the Model executes the stages that change preinstalled weights."""
+    has_new_head: bool = False
+    """Whether the last matrix maps features to the logits, has a bias, and was not loaded."""
+    preinstalled: InitialWeights | None = None
+    """Set if every node has these weights before the job starts."""
+
+    @property
+    def needs_uplink(self) -> bool:
+        """Whether the initial weights are not preinstalled, and do not follow from the seed."""
+        return self.is_pretrained and self.preinstalled is None
+
+    def get_preinstalled_vector(self) -> Float32Array:
+        if self.preinstalled is None:
+            raise ValueError("the initial weights are needed, but training.preinstalled is false")
+        return self.preinstalled.vector
 
     @property
     def whole_size(self) -> int:

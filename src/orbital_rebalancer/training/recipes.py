@@ -117,8 +117,7 @@ def list_recipes(
         candidates = {"shampoo": list_deep_settings(layout, is_narrow)["shampoo"]}
     elif named_algorithm:
         candidates = {named_algorithm: tuned.get(named_algorithm, {})}
-    elif training.learning_rate or training.gradient_clip or training.logit_adjustment:
-        # These keys describe local SGD.
+    elif training.describes_local_sgd:
         candidates = {"fedavgm" if is_deep(layout) else "local_soap": {}}
     elif is_deep(layout):
         candidates = list_deep_settings(layout, is_narrow)

@@ -7,7 +7,6 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
@@ -17,7 +16,7 @@ from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_values
@@ -31,10 +30,13 @@ from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import (
     ServerState,
-    get_published_parameters,
     initialize_state,
 )
-from orbital_rebalancer.training.stages import list_stages
+from orbital_rebalancer.training.stages import (
+    adapt_recipe,
+    expand_published_parameters,
+    list_stages,
+)
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
@@ -43,6 +45,8 @@ USER_ALGORITHM_ROUND_COUNT = 3
 """The first round may only measure, and only the round after a step reads the server's state."""
 WARM_UP_COUNT = 5
 """Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
+STAGE_KEYS = {Stage.HEAD: "solve_head", Stage.TIED_UPDATE: "tie_updates"}
+"""The keys that turn a stage off, other than grow_kernels."""
 
 
 def build_validated_trainer(
@@ -95,9 +99,10 @@ def _run_stages(
         with _explain_failure(name, f"a trial round of the algorithm {recipe.algorithm!r}"):
             parameters = _run_round(trainer, scenario, recipe, tiles, labels)
     for stage in list_stages(scenario, trainer.model.layout)[:-1]:
-        step = f"a trial round of the stage {stage.name.lower()} (training.grow_kernels)"
+        key = STAGE_KEYS.get(stage, "grow_kernels")
+        step = f"a trial round of the stage {stage.name.lower()} (training.{key})"
         with _explain_failure(name, step):
-            _run_round(trainer, scenario, replace(recipes[0], stage=stage), tiles, labels)
+            _run_round(trainer, scenario, adapt_recipe(recipes[0], stage), tiles, labels)
     with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "model.safetensors"
         save_model(path, trainer.export_tensors(parameters), name, spec)
@@ -124,7 +129,7 @@ def warm_up_training(scenario: Scenario, trainer: Trainer, dataset: Dataset, wor
     tiles, labels = dataset.validation.tiles[indices], dataset.validation.labels[indices]
     recipes = list_recipes(scenario, trainer.model.layout, world)
     stages = list_stages(scenario, trainer.model.layout)[:-1]
-    recipes += [replace(recipes[0], stage=stage) for stage in stages]
+    recipes += [adapt_recipe(recipes[0], stage) for stage in stages]
     for recipe in WARM_UP_COUNT * recipes:
         with suppress(DivergenceError):
             _compute_update_sum(trainer, state, recipe, tiles, labels)
@@ -168,7 +173,7 @@ def _run_round(
         name = f"the server's step of {recipe.algorithm!r}"
         with limit_call(name, timeout_s) if is_custom else nullcontext():
             state = apply_update(layout, state, recipe, update_sum).state
-    return get_published_parameters(state)
+    return expand_published_parameters(layout, state)
 
 
 @contextmanager

@@ -87,6 +87,8 @@ def build_broadcast(
 ) -> ByteArray:
     """Return the bytes that every participant needs. sample_counts[N, C] is the round's plan."""
     components = get_components(layout, recipe)
+    if recipe.omits_model and get_scalar(state, "round_count"):
+        raise AssertionError("recipe.omits_model is set, but state is not the initial one")
     source_hash = xxh3_64_intdigest(state["parameters"].data)
     state = convert_state(layout, state, recipe.stage)
     schedule = compute_schedule(state, recipe, sample_counts.sum(axis=0))

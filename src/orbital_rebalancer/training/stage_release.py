@@ -96,6 +96,8 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
 
     def is_exhausted(self, target_accuracy: float) -> bool:
         """Return whether the next stage should reach target_accuracy sooner."""
+        if self.stage is Stage.HEAD:
+            return self.round_count > 0
         if self.stage is Stage.WHOLE or not self.next_time_s:
             return False
         if (saving := 1 - self.time_s / self.next_time_s / MAX_TIME_RATIO) <= 0:

@@ -5,12 +5,16 @@ The stage's flat vector holds those matrices in place of the kernel, and everyth
 and in the same order. The first stages also train on crops of the tiles.
 journal/growing-kernels.md has the measurements.
 
+A pretrained model has other stages, whose vectors describe a change of its preinstalled weights:
+first of the classifier alone, and then with such a sum added to each kernel
+(journal/cheap-fine-tuning.md).
+
 A stage is defined by its layout, a Model that executes it, and its conversions in this file. The
 codecs, algorithms and charges only see the layout.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import cache, lru_cache
 
@@ -19,8 +23,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.recipe import Stage
-from orbital_rebalancer.records.work import MIN_AREA_RATIO, Kernel, ModelShape
+from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe, Stage
+from orbital_rebalancer.records.work import MIN_AREA_RATIO, HeadShape, Kernel, ModelShape
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.layout import Crop, Matrix, ParameterLayout
 from orbital_rebalancer.training.server_state import (
@@ -32,6 +36,8 @@ from orbital_rebalancer.training.server_state import (
 
 MAX_COST_RATIO = 0.8
 """A stage is skipped if its sample costs more than this share of the next stage's."""
+MAX_HEAD_STATISTICS_SHARE = 0.25
+"""The features' moments have at most this ratio to the model's size, and so no more bytes."""
 CROP_STAGES = (Stage.SMALL_CROP, Stage.LARGE_CROP)
 MIN_CROPPED_TILE_SIZE = 16
 MIN_CROP_POSITION_COUNT = 4
@@ -40,12 +46,51 @@ MODEL_VECTOR_NAMES = ("parameters", "average", "recovery/best_parameters")
 """The tensors of a ServerState that are models."""
 
 
+def list_possible_stages(layout: ParameterLayout) -> tuple[Stage, ...]:
+    """Return the stages that the model can execute, whatever they save, in their order."""
+    if not layout.is_pretrained:
+        return *(crop.stage for crop in layout.crops), Stage.TIED, Stage.DERIVATIVES, Stage.WHOLE
+    if layout.preinstalled is None or not layout.can_fine_tune_in_stages:
+        return (Stage.WHOLE,)
+    return *[Stage.HEAD] * layout.has_new_head, Stage.TIED_UPDATE, Stage.WHOLE
+
+
+def _list_fine_tuning_stages(scenario: Scenario, layout: ParameterLayout) -> tuple[Stage, ...]:
+    training, stages = scenario.training, []
+    if training.get_named_algorithm() or training.describes_local_sgd:
+        return (Stage.WHOLE,)
+    possible_stages = list_possible_stages(layout)
+    if training.solve_head and Stage.HEAD in possible_stages:
+        moment_count = math.comb(layout.matrices[-1].input_count + 1, 2)
+        stages += [Stage.HEAD] * (moment_count <= MAX_HEAD_STATISTICS_SHARE * layout.size)
+    if training.tie_updates and Stage.TIED_UPDATE in possible_stages:
+        omitted_count = get_stage_layout(layout, Stage.TIED_UPDATE).omitted_count
+        is_smaller = omitted_count >= (1 - MAX_COST_RATIO) * _count_trained_values(layout)
+        stages += [Stage.TIED_UPDATE] * is_smaller
+    return *stages, Stage.WHOLE
+
+
+def adapt_recipe(recipe: Recipe, stage: Stage) -> Recipe:
+    """Return the recipe of a round of stage. Stage.HEAD sums exactly, and takes no step."""
+    if stage is not Stage.HEAD:
+        return msgspec.structs.replace(recipe, stage=stage)
+    return msgspec.structs.replace(
+        recipe,
+        stage=stage,
+        broadcast_bits=FLOAT_BITS,
+        update_bits=EXACT_BITS,
+        replay_share=0.0,
+        weight_decay=0.0,
+    )
+
+
 def list_stages(scenario: Scenario, layout: ParameterLayout) -> tuple[Stage, ...]:
     """Return the job's stages in the order of their release. The last is Stage.WHOLE."""
+    if layout.is_pretrained:
+        return _list_fine_tuning_stages(scenario, layout)
     stages = [Stage.WHOLE]
     setting = scenario.training.grow_kernels
-    is_on = not scenario.training.get_named_algorithm() if setting == "auto" else setting
-    if is_on and not layout.is_pretrained:
+    if not scenario.training.get_named_algorithm() if setting == "auto" else setting:
         crop_stages = [crop.stage for crop in layout.crops]
         for stage in (Stage.DERIVATIVES, Stage.TIED, *reversed(crop_stages)):
             if stage in crop_stages and Stage.TIED not in stages:
@@ -112,22 +157,35 @@ def _select_crop(layout: ParameterLayout, stage: Stage) -> ParameterLayout:
     )
 
 
+def _count_trained_values(layout: ParameterLayout) -> int:
+    return layout.size - sum(segment.size for segment in layout.frozen)
+
+
 def describe_model(layout: ParameterLayout, stage: Stage) -> ModelShape:
     """Return what the checker needs to count the operations and values of stage."""
-    cropped = _select_crop(layout, stage)
+    cropped, head = _select_crop(layout, stage), None
+    if stage.needs_initial_weights and layout.has_new_head:
+        head = HeadShape(layout.matrices[-1].input_count, layout.class_count, layout.forward_flops)
     return ModelShape(
         float(layout.sample_flops),
         float(cropped.sample_flops),
-        layout.size - sum(segment.size for segment in layout.frozen),
+        _count_trained_values(layout),
         tuple(matrix.kernel for matrix in cropped.matrices if matrix.kernel),
+        head,
     )
 
 
 def count_filters(kernel: Kernel | None, stage: Stage) -> int:
     """Return the number of fixed filters of kernel in stage, or 0 if all its taps are free."""
-    if kernel is None or stage is Stage.WHOLE:
+    if kernel is None or stage in (Stage.WHOLE, Stage.HEAD):
         return 0
-    return 1 if stage.uncropped is Stage.TIED else 3 * (kernel.size > 2)
+    return 3 * (kernel.size > 2) if stage is Stage.DERIVATIVES else 1
+
+
+def count_expansion_flops(layout: ParameterLayout, stage: Stage) -> int:
+    """Return a trainer's operations in a round that add the tied changes to its kernels."""
+    matrices = layout.matrices if stage is Stage.TIED_UPDATE else ()
+    return sum(2 * item.input_count * item.output_count for item in matrices if item.kernel)
 
 
 def _count_filter_flops(kernel: Kernel, filter_count: int) -> int:
@@ -153,6 +211,8 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
     if layout.stage is not Stage.WHOLE:
         raise ValueError(f"expected the whole model's layout, got that of {layout.stage.name}")
     layout = _select_crop(layout, stage)
+    if stage is Stage.HEAD:
+        return _build_head_layout(layout)
     input_counts, saved_flops, saved_forward_flops = {}, 0, 0
     for matrix in layout.matrices:
         if (kernel := matrix.kernel) and (filter_count := count_filters(kernel, stage)):
@@ -160,8 +220,17 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
             product_count = (matrix.input_count - input_counts[matrix]) * matrix.output_count
             product_flops = 2 * product_count * kernel.position_count
             filter_flops = _count_filter_flops(kernel, filter_count)
+            if stage is Stage.TIED_UPDATE:  # Only the weights' gradient is smaller.
+                saved_flops += product_flops - filter_flops
+                continue
             saved_flops += 3 * product_flops - 2 * filter_flops
             saved_forward_flops += product_flops - filter_flops
+
+    def compute_base_norms(matrix: Matrix) -> tuple[float, ...]:
+        if stage is not Stage.TIED_UPDATE or matrix not in input_counts:
+            return ()
+        weights = matrix.get_weight(layout.get_preinstalled_vector())
+        return tuple(np.linalg.norm(weights, axis=0).tolist())
 
     def shift_offset(offset: int) -> int:
         return offset - sum(
@@ -176,6 +245,7 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
             input_count=input_counts.get(matrix, matrix.input_count),
             weight_offset=shift_offset(matrix.weight_offset),
             bias_offset=None if matrix.bias_offset is None else shift_offset(matrix.bias_offset),
+            base_norms=compute_base_norms(matrix),
         )
         for matrix in layout.matrices
     )
@@ -194,12 +264,32 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
     )
 
 
+def _build_head_layout(layout: ParameterLayout) -> ParameterLayout:
+    """A sample is a forward pass through the whole model, and the classifier's gradient."""
+    head = layout.matrices[-1]
+    weight_count = head.input_count * head.output_count
+    size, sample_flops = weight_count + head.output_count, layout.forward_flops + 2 * weight_count
+    return ParameterLayout(
+        size=size,
+        class_count=layout.class_count,
+        sample_flops=sample_flops,
+        matrices=(replace(head, weight_offset=0, bias_offset=weight_count),),
+        is_pretrained=True,
+        forward_share=layout.forward_flops / sample_flops,
+        stage=Stage.HEAD,
+        omitted_count=layout.size - size,
+    )
+
+
 @lru_cache(maxsize=16)
 def list_shared_ranges(layout: ParameterLayout, stage: Stage) -> tuple[tuple[slice, slice], ...]:
     """Cut the vector of stage into ranges, each with its range in the whole model's vector.
 
     A tied kernel's matrices correspond to the first elements of the kernel's own range.
     """
+    if stage is Stage.HEAD:
+        (head,) = get_stage_layout(layout, stage).matrices
+        return tuple(zip(head.ranges, layout.matrices[-1].ranges, strict=True))
     pairs = zip(get_stage_layout(layout, stage).matrices, layout.matrices, strict=True)
     stops = sorted(
         (tied.ranges[0].stop, whole.ranges[0].stop)
@@ -211,6 +301,22 @@ def list_shared_ranges(layout: ParameterLayout, stage: Stage) -> tuple[tuple[sli
         ranges.append((slice(start, stop), slice(whole_start, whole_start + stop - start)))
         start, whole_start = stop, whole_stop
     return tuple(ranges)
+
+
+def _list_tied_kernels(
+    layout: ParameterLayout, stage: Stage
+) -> Iterator[tuple[Matrix, Matrix, Kernel, int]]:
+    """Yield each tied layer's whole matrix, its matrix in stage, its kernel and filter count."""
+    tied_matrices = {matrix.name: matrix for matrix in get_stage_layout(layout, stage).matrices}
+    for matrix in layout.matrices:
+        if (kernel := matrix.kernel) and (count := count_filters(kernel, stage)):
+            yield matrix, tied_matrices[matrix.name], kernel, count
+
+
+def get_binomial_filter(size: int) -> Float32Array:
+    """Return filter[tap] of a kernel with size x size taps. Its sum is 1."""
+    binomial_filter: Float32Array = _build_filters(size)[0][0]
+    return binomial_filter
 
 
 @cache
@@ -241,14 +347,16 @@ def expand_parameters(layout: ParameterLayout, stage: Stage, vector: Float32Arra
     """Return the whole model's flat vector that computes the same function as that of stage."""
     if stage is Stage.WHOLE:
         return vector
-    whole = np.empty(layout.size, np.float32)
+    initial = layout.get_preinstalled_vector() if stage.needs_initial_weights else None
+    whole = np.empty(layout.size, np.float32) if initial is None else initial.copy()
     for span, whole_span in list_shared_ranges(layout, stage):
         whole[whole_span] = vector[span]
-    for matrix, tied in zip(layout.matrices, get_stage_layout(layout, stage).matrices, strict=True):
-        if (kernel := matrix.kernel) and (count := count_filters(kernel, stage)):
-            weights = tied.get_weight(vector).reshape(count, kernel.input_count, -1)
-            filters = _build_filters(kernel.size)[0][:count]
-            _view_taps(matrix, kernel, whole)[:] = np.einsum("ft,fio->tio", filters, weights)
+    for matrix, tied, kernel, count in _list_tied_kernels(layout, stage):
+        weights = tied.get_weight(vector).reshape(count, kernel.input_count, -1)
+        filters = _build_filters(kernel.size)[0][:count]
+        _view_taps(matrix, kernel, whole)[:] = np.einsum("ft,fio->tio", filters, weights)
+        if initial is not None:
+            whole[matrix.ranges[0]] += initial[matrix.ranges[0]]
     return whole
 
 
@@ -260,11 +368,11 @@ def project_parameters(layout: ParameterLayout, stage: Stage, whole: Float32Arra
     if stage is Stage.WHOLE:
         return whole
     vector = np.concatenate([whole[span] for _, span in list_shared_ranges(layout, stage)])
-    for matrix, tied in zip(layout.matrices, get_stage_layout(layout, stage).matrices, strict=True):
-        if (kernel := matrix.kernel) and (count := count_filters(kernel, stage)):
-            moments = _build_filters(kernel.size)[1][:count]
-            weights = np.einsum("ft,tio->fio", moments, _view_taps(matrix, kernel, whole))
-            tied.get_weight(vector)[:] = weights.reshape(tied.input_count, -1)
+    change = whole - layout.get_preinstalled_vector() if stage is Stage.TIED_UPDATE else whole
+    for matrix, tied, kernel, count in _list_tied_kernels(layout, stage):
+        moments = _build_filters(kernel.size)[1][:count]
+        weights = np.einsum("ft,tio->fio", moments, _view_taps(matrix, kernel, change))
+        tied.get_weight(vector)[:] = weights.reshape(tied.input_count, -1)
     return vector
 
 

@@ -15,6 +15,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
+from orbital_rebalancer.training.layout import InitialWeights
 from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, NamedArrays, Tensors
 from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
@@ -46,7 +47,7 @@ class Trainer:
             model.layout = replace(model.layout, is_pretrained=True)
         # A factory may download weights, and a file may hold constant buffers. Both must happen
         # before the satellites are forked.
-        self._seed = scenario.seed
+        self._seed, self._is_preinstalled = scenario.seed, scenario.training.preinstalled
         self._set_initial_parameters(self._build_initial_parameters(scenario.seed))
         path = self._initial_path
         self.notices = [] if path is None else list_warm_start_notices(Path(path), spec)
@@ -56,6 +57,8 @@ class Trainer:
         self.model.frozen_weights = tuple(
             part.read(parameters) for part in self.model.layout.frozen
         )
+        if self._is_preinstalled:
+            self.model.layout = replace(self.model.layout, preinstalled=InitialWeights(parameters))
 
     def export_initial_weights(self) -> NamedArrays:
         """Return the flat vector of version 0 under the name "", and the model's constants."""
@@ -88,8 +91,13 @@ class Trainer:
         parameters = self.model.draw_parameters(np.random.default_rng([seed, *b"model"]))
         if self._initial_path is None:
             return parameters
-        path = Path(self._initial_path)
-        return load_initial_model(self.model, path, self._class_names, parameters)
+        path, layout = Path(self._initial_path), self.model.layout
+        loaded = load_initial_model(self.model, path, self._class_names, parameters)
+        if layout.has_new_head:
+            head = layout.matrices[-1]
+            is_new = np.array_equal(head.read(loaded), head.read(parameters))
+            self.model.layout = replace(layout, has_new_head=is_new)
+        return loaded
 
     def predict_logits(self, parameters: Float32Array, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C], without logit adjustment."""

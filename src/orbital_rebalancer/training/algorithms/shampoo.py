@@ -28,6 +28,7 @@ from orbital_rebalancer.training.algorithms.factors import (
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
 from orbital_rebalancer.training.layout import Matrix, Segment, write_parts
 from orbital_rebalancer.training.server_state import ServerState
+from orbital_rebalancer.training.stages import get_binomial_filter
 
 MOMENTUM_WEIGHT_POWER = 0.35
 """A moving average's decay is raised to this power of the round's weight."""
@@ -161,7 +162,8 @@ class ServerShampoo(ServerOptimizer):
         """A frozen BatchNorm can amplify an output with tiny weights several hundred times."""
         if not self.recipe.scales_outputs or matrix is self.layout.matrices[-1]:
             return None
-        norms = np.linalg.norm(matrix.get_weight(task.parameters), axis=0)
+        norms = np.array(matrix.base_norms, np.float32)
+        norms = norms if len(norms) else np.linalg.norm(matrix.get_weight(task.parameters), axis=0)
         return np.minimum(norms / _compute_rms(norms), 1) if norms.any() else None
 
     def _get_refresh_rounds(self, block: Block) -> int:
@@ -174,12 +176,22 @@ class ServerShampoo(ServerOptimizer):
 
     def _compute_step_rms(self, task: ServerTask, matrix: Matrix) -> float:
         scale = 1 / math.sqrt(matrix.input_count)
-        if self.layout.is_pretrained and matrix is not self.layout.matrices[-1]:
+        if matrix.base_norms:
+            scale = self._compute_tied_update_scale(matrix)
+        elif self.layout.is_pretrained and matrix is not self.layout.matrices[-1]:
             # The scale of pretrained weights depends on their training.
             weights = matrix.read(task.parameters)
             weight_rms = max(_compute_rms(weights), 1 / math.sqrt(weights.size))
             scale = min(scale, self.recipe.max_relative_step * weight_rms)
         return task.learning_rate * get_layer_ratio(self.layout, self.recipe, matrix) * scale
+
+    def _compute_tied_update_scale(self, matrix: Matrix) -> float:
+        """The kernel that matrix changes takes as long a step as it does with free taps."""
+        assert matrix.kernel is not None
+        taps = get_binomial_filter(matrix.kernel.size)
+        norm = _compute_rms(np.array(matrix.base_norms, np.float32))
+        norm = min(1, self.recipe.max_relative_step * max(norm, matrix.output_count**-0.5))
+        return norm / math.sqrt(matrix.input_count * float(taps @ taps))
 
     def _compute_vector_step(
         self, task: ServerTask, vector: Segment, flat_mean: Float32Array, decay: float

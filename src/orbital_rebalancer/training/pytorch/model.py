@@ -34,6 +34,7 @@ from orbital_rebalancer.training.pytorch.classifier import find_class_tensors
 from orbital_rebalancer.training.pytorch.compilation import disable_compilation
 from orbital_rebalancer.training.pytorch.constants import export_constants, import_constants
 from orbital_rebalancer.training.pytorch.determinism import DeterminismMonitor
+from orbital_rebalancer.training.pytorch.head_model import HeadTorchModel, has_new_head
 from orbital_rebalancer.training.pytorch.loaded_weights import (
     AdvancingGenerators,
     find_loaded_weights,
@@ -165,7 +166,11 @@ class TorchModel:
         self._stage_models: dict[Stage, Model] = {Stage.WHOLE: self}
         with preserve_generators(self._generators):
             verify_kernels(self, self._module, images)
-            self.layout = add_crops(self.layout, spec, partial(self._trace_crop, images))
+            self.layout = replace(
+                add_crops(self.layout, spec, partial(self._trace_crop, images)),
+                can_fine_tune_in_stages=True,
+                has_new_head=has_new_head(self, self._module, images),
+            )
         self._bind_tensors()
         self._monitor = None
         if is_import_path(model_name) and not (is_legacy or is_resuming()):
@@ -192,7 +197,8 @@ class TorchModel:
 
     def get_stage_model(self, stage: Stage) -> Model:
         if stage not in self._stage_models:
-            self._stage_models[stage] = TiedTorchModel(self, stage)
+            model_type = HeadTorchModel if stage is Stage.HEAD else TiedTorchModel
+            self._stage_models[stage] = model_type(self, stage)
         return self._stage_models[stage]
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:

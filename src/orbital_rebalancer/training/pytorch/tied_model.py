@@ -2,6 +2,8 @@
 
 A tied kernel's matrices occupy the first elements of the kernel's own tensor. A module that reads
 that tensor in any other way therefore computes other logits, which verify_kernels detects.
+
+In Stage.TIED_UPDATE the forward pass has the whole kernel, and only the weights' gradient is tied.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,7 +18,7 @@ from torch.nn import functional
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Stage
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.layout import InitialWeights, ParameterLayout
 from orbital_rebalancer.training.model import LayerObserver, Model, Tensors
 from orbital_rebalancer.training.pytorch.checks import run_seeded
 from orbital_rebalancer.training.pytorch.observation import ObservedLayer
@@ -30,6 +32,7 @@ from orbital_rebalancer.training.stages import (
     count_filters,
     crop_spec,
     expand_parameters,
+    get_binomial_filter,
     get_stage_layout,
     list_shared_ranges,
     project_parameters,
@@ -42,10 +45,12 @@ if TYPE_CHECKING:
 class TiedConvolution:
     """Replaces the arithmetic of layer, which keeps its hooks and its place in the module."""
 
-    def __init__(self, layer: nn.Conv2d, filter_count: int) -> None:
+    def __init__(
+        self, layer: nn.Conv2d, filter_count: int, mixing_type: type[nn.Conv2d] = nn.Conv2d
+    ) -> None:
         self.layer, self._filter_count = layer, filter_count
         shape = layer.out_channels, filter_count * layer.in_channels, 1, 1
-        self.mixing = nn.Conv2d(shape[1], shape[0], 1, bias=False, device="meta")
+        self.mixing = mixing_type(shape[1], shape[0], 1, bias=False, device="meta")
         size = shape[0] * shape[1]
         self.mixing.weight = nn.Parameter(layer.weight.data.view(-1)[:size].view(shape))
         if layer.weight.grad is not None:
@@ -53,6 +58,10 @@ class TiedConvolution:
         self.mixing.bias = layer.bias
 
     def convolve(self, values: torch.Tensor, *_: object) -> torch.Tensor:
+        outputs: torch.Tensor = self.mixing(self._apply_filters(values))
+        return outputs
+
+    def _apply_filters(self, values: torch.Tensor) -> torch.Tensor:
         """The operations are those that training.stages charges."""
         layer, stride = self.layer, tuple(self.layer.stride)
         if any(padding := layer._reversed_padding_repeated_twice):
@@ -65,7 +74,40 @@ class TiedConvolution:
             along_columns = functional.avg_pool2d(values.diff(dim=-1), (2, 1), stride)
             along_rows = functional.avg_pool2d(values.diff(dim=-2), (1, 2), stride)
             filtered = torch.cat([filtered, along_columns, along_rows], dim=-3)
-        outputs: torch.Tensor = self.mixing(filtered)
+        return filtered
+
+
+class _Mixing(nn.Conv2d):
+    """A 1x1 convolution whose outputs are known. It only computes the gradient of its weight."""
+
+    def forward(self, filtered: torch.Tensor, outputs: torch.Tensor) -> torch.Tensor:  # type: ignore[override]
+        def add_gradient(gradient: torch.Tensor) -> None:
+            assert self.weight.grad is not None
+            rows, columns = (values.transpose(0, 1).flatten(1) for values in (gradient, filtered))
+            self.weight.grad.flatten(1).addmm_(rows.float(), columns.float().T)
+
+        outputs.register_hook(add_gradient)  # type: ignore[no-untyped-call]
+        return outputs
+
+
+class UpdatedConvolution(TiedConvolution):
+    """Convolves with base plus the binomial filter times the matrix, and trains only the matrix."""
+
+    def __init__(self, layer: nn.Conv2d, base: Float32Array) -> None:
+        super().__init__(layer, 1, _Mixing)
+        self._base = torch.from_numpy(base).view(layer.weight.shape)
+        self._filter = torch.from_numpy(get_binomial_filter(layer.kernel_size[0]))
+        self._matrix = self._kernel = torch.empty(0)
+        """The satellites of a process receive equal matrices, and share the resulting kernel."""
+
+    def convolve(self, values: torch.Tensor, *_: object) -> torch.Tensor:
+        layer, matrix = self.layer, self.mixing.weight.detach()
+        if not torch.equal(matrix, self._matrix):
+            self._matrix = matrix.clone()
+            self._kernel = self._base + matrix * self._filter.view(layer.kernel_size)
+        outputs: torch.Tensor = nn.Conv2d._conv_forward(layer, values, self._kernel, layer.bias)
+        if outputs.requires_grad:
+            outputs = self.mixing(self._apply_filters(values.detach()), outputs)
         return outputs
 
 
@@ -82,9 +124,13 @@ def substitute_convolutions(convolutions: Iterable[TiedConvolution]) -> Iterator
             del values["_conv_forward"]
 
 
-def _tie_layers(layers: Iterable[ObservedLayer], stage: Stage) -> dict[str, TiedConvolution]:
+def _tie_layers(
+    layout: ParameterLayout, layers: Iterable[ObservedLayer], stage: Stage
+) -> dict[str, TiedConvolution]:
     return {
-        matrix.name: TiedConvolution(module, filter_count)
+        matrix.name: UpdatedConvolution(module, layout.get_preinstalled_vector()[matrix.ranges[0]])
+        if stage is Stage.TIED_UPDATE
+        else TiedConvolution(module, filter_count)
         for module, matrix, _ in layers
         if isinstance(module, nn.Conv2d) and (filter_count := count_filters(matrix.kernel, stage))
     }
@@ -93,7 +139,7 @@ def _tie_layers(layers: Iterable[ObservedLayer], stage: Stage) -> dict[str, Tied
 def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor) -> None:
     """Keep only the Kernels of model whose tied form gives the logits of its expansion.
 
-    The first layer and the weights that the factory loads also stay whole.
+    The first layer also stays whole, as do the weights that the factory loads into a new model.
     """
     layout = model.layout
 
@@ -108,8 +154,10 @@ def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor)
 
     def is_exact(names: list[str], stage: Stage) -> bool:
         selected = select_kernels(names)
+        if stage.needs_initial_weights:
+            selected = replace(selected, preinstalled=InitialWeights(model.parameters.copy()))
         layers = [layer for layer in model.observed_layers if layer.matrix.name in names]
-        if not (convolutions := _tie_layers(layers, stage)):
+        if not (convolutions := _tie_layers(selected, layers, stage)):
             return True
         with perturb_parameters(module):
             vector = project_parameters(selected, stage, model.parameters)
@@ -124,10 +172,11 @@ def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor)
         return are_logits_close(expected, logits) and are_logits_close(*differences)
 
     def are_exact(names: list[str]) -> bool:
-        return is_exact(names, Stage.TIED) and is_exact(names, Stage.DERIVATIVES)
+        stages = [Stage.TIED_UPDATE] if layout.is_pretrained else [Stage.TIED, Stage.DERIVATIVES]
+        return all(is_exact(names, stage) for stage in stages)
 
     names = [matrix.name for matrix in layout.matrices[1:] if matrix.kernel]
-    names = [name for name in names if not layout.is_pretrained and name not in layout.loaded_names]
+    names = [name for name in names if layout.is_pretrained or name not in layout.loaded_names]
     if not are_exact(names):
         names = [name for name in names if are_exact([name])]
         names = names if are_exact(names) else []
@@ -148,12 +197,13 @@ class TiedTorchModel:
         self.loss, self.errors = whole.loss, whole.errors
         self.parameters: Float32Array = np.zeros(self.layout.size, np.float32)
         self._ranges = list_shared_ranges(whole.layout, stage)
-        self._convolutions = _tie_layers(whole.observed_layers, stage)
+        self._convolutions = _tie_layers(whole.layout, whole.observed_layers, stage)
         matrices = {matrix.name: matrix for matrix in self.layout.matrices}
         mixings = {name: convolution.mixing for name, convolution in self._convolutions.items()}
         self._observed_layers = [
             ObservedLayer(mixings.get(matrix.name, module), matrices[matrix.name], batch_axis)
             for module, matrix, batch_axis in whole.observed_layers
+            if matrix.name in matrices
         ]
 
     @contextmanager
@@ -167,7 +217,7 @@ class TiedTorchModel:
                 yield
         finally:
             whole.spec, whole.observed_layers = saved
-        for buffer, whole_buffer in zip(self.layout.buffers, whole.layout.buffers, strict=True):
+        for buffer, whole_buffer in zip(self.layout.buffers, whole.layout.buffers, strict=False):
             buffer.write(self.parameters, whole_buffer.read(whole.parameters))
 
     def get_stage_model(self, stage: Stage) -> Model:

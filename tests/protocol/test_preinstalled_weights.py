@@ -1,0 +1,198 @@
+"""With training.preinstalled, no lease and no broadcast carries the initial weights."""
+
+from itertools import groupby
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    ScriptedPlanner,
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    write_contacts,
+)
+
+from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.records.log import Plan, Succession
+from orbital_rebalancer.records.recipe import Stage
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.training import cost, stage_release, stages
+
+pytest.importorskip("torch")
+SETTINGS = {
+    "data.tile_size": 8,
+    "planner.policy": "none",
+    "training.algorithm": "auto",
+    "training.horizon_s": 70,
+    "training.model": "pretrained_models:build_partly_frozen",
+    "training.preinstalled": True,
+    "training.target_accuracy": 0.9,
+}
+GROUND = {"training.aggregator": "ground"}
+ALL_STAGES = [Stage.HEAD, Stage.TIED_UPDATE, Stage.WHOLE]
+
+
+@pytest.fixture(autouse=True)
+def judge_stages_early(monkeypatch):
+    """That is after three rounds of these jobs. Their accuracy of 0.5 then releases a stage."""
+    monkeypatch.setattr(stage_release, "MIN_TRAINING", 0.15)
+
+
+def run_to_end(cluster):
+    while cluster.run_step():
+        pass
+    return cluster
+
+
+def run_job(job):
+    return run_to_end(InProcessCluster(job, evaluate=lambda _: np.full(10, 0.5)))
+
+
+def list_round_plans(cluster):
+    return [plan for plan in list_records(cluster, Plan) if plan.round]
+
+
+def list_visited_stages(cluster):
+    stages = (plan.schedule.recipe.stage for plan in list_round_plans(cluster))
+    return [stage for stage, _ in groupby(stages)]
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"training.solve_head": False},
+        {"training.algorithm": "scaffold"},
+        {"training.algorithm": "kfac", "training.broadcast_bits": 3},
+        {"training.model": "conv_net"},
+    ],
+    ids=["head", "tied", "server vector", "shaped", "new model"],
+)
+def test_only_the_first_broadcast_has_no_weights(tmp_path, aggregator, settings):
+    settings = settings | {"training.aggregator": aggregator, "training.horizon_s": 30}
+    job = build_mesh_job(tmp_path, **SETTINGS | settings)
+    first, *others = list_round_plans(cluster := run_job(job))
+    assert first.schedule.recipe.omits_model and first.round.broadcast_byte_count < 200
+    assert others and not any(plan.schedule.recipe.omits_model for plan in others)
+    assert all(plan.round.broadcast_byte_count > 1000 for plan in others)
+    has_frozen = bool(job.trainer.model.layout.frozen)
+    assert {plan.schedule.recipe.omits_frozen for plan in [first, *others]} == {has_frozen}
+    assert get_violation_codes(cluster) == set()
+
+
+def test_exact_training_gives_the_same_models_as_with_sent_weights(tmp_path):
+    models = []
+    for is_preinstalled in (False, True):
+        settings = {"training.algorithm": "fedavgm", "training.update_bits": 64}
+        settings |= GROUND | {"training.preinstalled": is_preinstalled}
+        job, versions = build_mesh_job(tmp_path, **SETTINGS | settings), []
+
+        def evaluate(parameters, versions=versions):
+            versions.append(parameters.copy())
+            return np.full(10, 0.5)
+
+        InProcessCluster(job, evaluate=evaluate).run_until_epoch(2)
+        models.append(versions)
+    assert len(models[0]) == 2 and np.array_equal(*models)
+
+
+def test_first_lease_does_not_wait_for_an_uplink_of_the_model(tmp_path):
+    """The model takes 160 s on the one uplink."""
+    contacts, starts_s = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6"]), []
+    for is_preinstalled in (False, True):
+        settings = {"training.preinstalled": is_preinstalled, "training.horizon_s": 200}
+        job = build_mesh_job(tmp_path, **SETTINGS | contacts | settings)
+        cluster = build_cluster(job)
+        while not list_records(cluster, Succession):
+            assert cluster.run_step()
+        starts_s.append(list_records(cluster, Succession)[0].time_s)
+        snapshot = job.planner.build_initial_snapshot()
+        state = job.planner.restore_state(snapshot)
+        bits = job.planner.strategy.count_granted_model_bits(snapshot, state)
+        assert bits == (0 if is_preinstalled else 8 * 20e6)
+    assert starts_s[0] > 160 and starts_s[1] < 10
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_job_solves_the_head_once_and_frees_the_taps_if_it_stalls(tmp_path, aggregator):
+    settings = {
+        "training.aggregator": aggregator,
+        "training.model": "pretrained_models:build_model",
+    }
+    cluster = run_job(build_mesh_job(tmp_path, **SETTINGS | settings))
+    assert list_visited_stages(cluster) == ALL_STAGES
+    (head, *plans), rounds = list_round_plans(cluster), {}
+    for plan in plans:
+        rounds[plan.schedule.recipe.stage] = plan.round
+    tied, whole = rounds.values()
+    assert head.round.sample_cost < tied.sample_cost < 0.8 * whole.sample_cost
+    assert tied.value_count < whole.value_count / 4
+    assert tied.broadcast_byte_count < whole.broadcast_byte_count / 3
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("start_s", [2, 8, 24])
+@pytest.mark.parametrize(
+    ("standbys", "kind", "targets"),
+    [((1,), "partition", (0, 2, 4)), ((), "wipe_disk", (0,)), ((1,), "wipe_disk", (3,))],
+)
+def test_failures_and_restarts_give_one_valid_run(tmp_path, start_s, standbys, kind, targets):
+    job = build_mesh_job(tmp_path, **SETTINGS | {"training.horizon_s": 110})
+    planner, rng = ScriptedPlanner(job.planner, standbys), Random(start_s)
+    faults = [build_fault(kind, targets, start_s, start_s + 25)]
+    expected, cluster = (build_cluster(job, faults, planner) for _ in range(2))
+    while cluster.run_step():
+        if rng.random() < 0.003:
+            cluster.restart_job()
+    visited_stages = list_visited_stages(cluster)
+    assert (visited_stages[0], visited_stages[-1]) == (Stage.HEAD, Stage.WHOLE)
+    assert len(cluster.log.read_terms()) > 1
+    assert cluster.tensors.files == run_to_end(expected).tensors.files
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        (GROUND | {"training.algorithm": "shampoo"}, {"wrong-base-model"}),
+        ({}, {"wrong-base-model", "leader-without-state"}),
+    ],
+)
+def test_checker_rejects_omitted_weights_that_are_not_preinstalled(tmp_path, settings, expected):
+    settings = settings | {"training.model": "pretrained_models:build_model"}
+    cluster = run_job(job := build_mesh_job(tmp_path, **SETTINGS | settings))
+    training = replace(job.scenario.training, preinstalled=False)
+    object.__setattr__(job, "scenario", replace(job.scenario, training=training))
+    assert expected <= get_violation_codes(cluster)
+
+
+def test_checker_rejects_a_tied_update_after_the_taps_were_free(tmp_path, monkeypatch):
+    order = (Stage.TIED_UPDATE, Stage.WHOLE)
+    monkeypatch.setattr(strategy, "list_stages", lambda *_: order)
+    job = build_mesh_job(tmp_path, **SETTINGS | GROUND)
+    get_option = job.planner.strategy.get_option
+
+    def get_current_option(_, state):
+        return get_option(state.decision.action, order[not state.progress.round_count])
+
+    monkeypatch.setattr(strategy.Strategy, "get_current_option", get_current_option)
+    cluster = InProcessCluster(job)
+    cluster.run_until_epoch(2)
+    assert get_violation_codes(cluster) == {"wrong-base-model"}
+
+
+@pytest.mark.parametrize(
+    ("module", "name"), [(stages, "_count_filter_flops"), (cost, "count_expansion_flops")]
+)
+def test_checker_recounts_the_operations_of_a_tied_update(tmp_path, monkeypatch, module, name):
+    monkeypatch.setattr(module, name, lambda *_: 0)
+    # No other test has the weights of this seed, so none shares the cached layouts.
+    seed = {"seed": 100 + len(name)}
+    cluster = InProcessCluster(build_mesh_job(tmp_path, **SETTINGS | GROUND | seed))
+    cluster.run_until_epoch(2)
+    assert get_violation_codes(cluster) == {"wrong-training-charge"}
