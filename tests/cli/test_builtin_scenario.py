@@ -7,14 +7,17 @@ from cli_runner import run_command, run_json_command
 from orbital_rebalancer.scenario import loader
 
 SPLIT_MESH = Path(loader.__file__).with_name("builtin.toml"), "--variant", "split_mesh"
+ENGINES = {"planned": "processes", "none": "in-process", "full": "in-process"}
 
 
 def test_a_partial_move_learns_every_class_and_beats_none_full_and_ground_training(tmp_path):
     planned, none, full = (
         run_json_command(
-            "run", *SPLIT_MESH, "--policy", name, "--check", "--output", tmp_path / name
+            "run",
+            *SPLIT_MESH,
+            *("--policy", name, "--engine", engine, "--check", "--output", tmp_path / name),
         )
-        for name in ("planned", "none", "full")
+        for name, engine in ENGINES.items()
     )
     assert planned["min_class_recall"] > 0.5
     assert 0 < planned["moved_tile_count"] < full["moved_tile_count"]
