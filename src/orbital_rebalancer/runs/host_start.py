@@ -51,7 +51,7 @@ from orbital_rebalancer.runs.stopped_log import (
     StoppedLog,
 )
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
-from orbital_rebalancer.runtime.enrollment import request_enrollment
+from orbital_rebalancer.runtime.enrollment import request_enrollment, withdraw_enrollment
 from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
 
 if TYPE_CHECKING:
@@ -316,8 +316,11 @@ class HostStart:
 
     def undo_refused_start(self, was_empty: bool) -> None:
         """Remove what this command has created in preparation: a directory, or a restored log."""
-        if was_empty and self._identity.enrollment_id:  # This holds even if etcd is unreachable.
-            remove_unstarted_run(self._directory)
+        if was_empty and (request_id := self._identity.enrollment_id):
+            remove_unstarted_run(self._directory)  # This holds even if etcd is unreachable.
+            if self._state.storage == "stored" and self._state.enrollment == "pending":
+                with contextlib.suppress(InfeasibleError):
+                    self._log.use_log(lambda log: withdraw_enrollment(log, request_id))
             return
         self._command, self._expired_wait = Command(), None
         with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.

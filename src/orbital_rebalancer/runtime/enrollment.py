@@ -25,6 +25,11 @@ def grant_enrollments(log: "EtcdLog") -> None:
         log.write_metadata(_ANSWERS + request_id, b"granted")
 
 
+def withdraw_enrollment(log: "EtcdLog", request_id: str) -> None:
+    """Close a request, so that the other hosts' requests are not denied on its evidence."""
+    log.write_metadata(_ANSWERS + request_id, b"denied")
+
+
 def request_enrollment(
     log: "EtcdLog", request_id: str, host_index: int, host_count: int
 ) -> Literal["pending", "granted", "denied"]:
