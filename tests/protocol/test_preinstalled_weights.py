@@ -17,6 +17,7 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.records.log import Plan, Succession
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.simulation.driver import InProcessCluster
@@ -134,6 +135,19 @@ def test_job_solves_the_head_once_and_frees_the_taps_if_it_stalls(tmp_path, aggr
     assert tied.value_count < whole.value_count / 4
     assert tied.broadcast_byte_count < whole.broadcast_byte_count / 3
     assert get_violation_codes(cluster) == set()
+
+
+def test_forecast_prices_the_first_round_once(tmp_path):
+    """The broadcast on the one slow uplink is most of a round."""
+    settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6"]) | {"training.horizon_s": 8000}
+    settings |= {"training.algorithm": "shampoo", "training.target_accuracy": 0.5} | GROUND
+    sent, preinstalled = (
+        forecast_run(build_mesh_job(tmp_path, **SETTINGS | settings | other).planner)
+        for other in ({"training.preinstalled": False}, {})
+    )
+    round_s = sent.mission_time_s / sent.round_count
+    saved_s = round_s * preinstalled.round_count - preinstalled.mission_time_s
+    assert sent.round_count > 3 and 0.2 * round_s < saved_s < 1.5 * round_s
 
 
 @pytest.mark.parametrize("start_s", [2, 8, 24])

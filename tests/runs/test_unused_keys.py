@@ -25,6 +25,12 @@ def write_tables(tmp_path, monkeypatch):
         ("ground.uplink_rate_bps=5", "constellation.contacts=walker.csv", ""),
         ("links.terminal_count=3", "links.pattern=rings", ""),
         ("links.cross_plane_share=1", "", "links.pattern=rings"),
+        ("training.solve_head=false", "", "training.preinstalled=true"),
+        (
+            "training.tie_updates=false",
+            "training.preinstalled=true training.algorithm=shampoo",
+            "training.preinstalled=true",
+        ),
         ("links.max_rate_bps=5e9", "links.terminal_count=0", ""),
         ("constellation.planes=2", "constellation.elements=a.tle", ""),
         (

@@ -114,7 +114,7 @@ class Planner:
         self.scenario, self._training, self.world = scenario, scenario.training, world
         arguments = scenario, world, label_counts, class_names, profile
         self.strategy = Strategy(*arguments, omits_frozen)
-        sends_frozen = bool(profile.layout.frozen) and not omits_frozen
+        sends_frozen = bool(profile.layout.frozen) and not self.strategy.omits_frozen
         self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
         self._label_counts, self.class_names, self.profile = label_counts, class_names, profile
@@ -211,6 +211,8 @@ class Planner:
         draft, plan = planner._draft_epoch(snapshot, state)
         if planner is not self and not _have_trained(snapshot, draft.training):
             return self._draft_epoch(snapshot, state)[0], False
+        if len(draft.training) and self.strategy.omits_model(state):
+            return draft, False
         if not len(draft.training) or snapshot.time_s <= state.busy_until_s:
             return draft, True
         busy = replace(state, busy_until_s=snapshot.time_s)
@@ -410,9 +412,12 @@ class Planner:
         plan = FlowPlan.from_bytes(flows.payload) if flows else FlowPlan()
         displaced_satellites = flows.displaced_satellites if flows else ()
         reservation = self.redistributor.reserve_resources(plan, displaced_satellites, snapshot)
-        draft = (
-            self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
+        # While the ground probes for the next leader, one of its slow rounds would delay the lease.
+        is_probing = snapshot.leader is None and state.decision.action.is_in_orbit
+        may_train = state.is_training and not (
+            is_probing and state.path.isolation and not state.path.leaders
         )
+        draft = self._draft_around_faults(snapshot, state, reservation) if may_train else None
         if draft and not self._should_skip_round(snapshot, state, draft, plan):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)

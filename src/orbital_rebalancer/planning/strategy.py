@@ -86,7 +86,7 @@ class Strategy:
 
         def build_option(recipe: Recipe, stage: Stage, omits_model: bool = False) -> TrainingOption:
             recipe = msgspec.structs.replace(
-                adapt_recipe(recipe, stage), omits_frozen=omits_frozen, omits_model=omits_model
+                adapt_recipe(recipe, stage), omits_frozen=self.omits_frozen, omits_model=omits_model
             )
             cost = compute_round_cost(recipe, profile.layout, scenario, world.median_tiles_per_s)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
@@ -94,7 +94,7 @@ class Strategy:
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
 
         layout = profile.layout
-        omits_frozen |= layout.preinstalled is not None and bool(layout.frozen)
+        self.omits_frozen = omits_frozen or bool(layout.preinstalled and layout.frozen)
         self._needs_uplink = layout.needs_uplink
         self.max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
         ground_recipes, orbit_recipes = (

@@ -15,7 +15,7 @@ from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.sampler import compute_expected_samples
 from orbital_rebalancer.training.stage_release import StageProgress
-from orbital_rebalancer.training.stages import get_stage_layout, list_stages
+from orbital_rebalancer.training.stages import adapt_recipe, get_stage_layout, list_stages
 from orbital_rebalancer.training.trainer import Trainer, compute_balanced_accuracy
 from orbital_rebalancer.training.trial import Trial, TrialRound
 
@@ -74,7 +74,7 @@ class StagedTrial:
     ) -> TrialRound:
         """Like Trial.run_round, in the present stage."""
         stage = self._progress.stage
-        result = self._trial.run_round(replace(recipe, stage=stage), held_counts, totals)
+        result = self._trial.run_round(adapt_recipe(recipe, stage), held_counts, totals)
         if self._later_stages:
             flops, next_flops = (
                 get_stage_layout(self._layout, item).sample_flops

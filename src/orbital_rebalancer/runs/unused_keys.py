@@ -113,6 +113,11 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield keys, f"{training.algorithm} takes no local steps"
     if training.algorithm == "local_muon":
         yield ["training.gradient_clip"], "local_muon normalizes every step"
+    keys = ["training.solve_head", "training.tie_updates"]
+    if not training.preinstalled:
+        yield keys, "training.preinstalled is false"
+    elif training.get_named_algorithm() or training.describes_local_sgd:
+        yield keys, "the scenario prescribes the algorithm"
     if training.samples_per_round != "auto":
         yield ["training.max_samples_per_round"], 'training.samples_per_round is not "auto"'
     if training.aggregator == "ground":
