@@ -61,6 +61,4 @@ starts with cold caches. The guess that syncs and system calls dominate was wron
 |---|---|
 | No sync at all, as a bound | 4,278 against 4,521 µs |
 | No `sched_yield` before training | 4,618 against 4,521 µs |
-
-Training a small model in warm, shared workers is the largest step that remains. It was not built: an earlier prototype with the present
-workers was slower (0.92x), so it needs a much cheaper request.
+| The small model trains in two warm model workers | The satellites alone need 4,003 against 4,731 µs, without the workers' time. An earlier prototype lost overall (0.92x), so this was not pursued. |
