@@ -1,5 +1,6 @@
 """The stages of a pretrained, preinstalled model: the solved head and the tied updates."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -13,9 +14,11 @@ from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import initialize_state
 from orbital_rebalancer.training.stages import (
+    _build_stage_layout,
     adapt_recipe,
     expand_parameters,
     get_binomial_filter,
+    get_stage_layout,
     list_stages,
     project_parameters,
 )
@@ -74,6 +77,14 @@ def test_warm_start_keeps_its_trained_head(tmp_path, model, expected):
     save_model(path, tensors, model, job.dataset.spec)
     settings = {"training.model": model, "training.initial_model": str(path)}
     assert list_job_stages(build_job(**settings)) == expected
+
+
+def test_stored_layout_gives_the_same_stages_without_the_weights():
+    layout = build_job().trainer.model.layout
+    stored = msgspec.json.decode(msgspec.json.encode(layout), type=type(layout))
+    assert stored == layout and not hasattr(stored.preinstalled, "vector")
+    for stage in ALL_STAGES[:2]:
+        assert _build_stage_layout.__wrapped__(stored, stage) == get_stage_layout(layout, stage)
 
 
 def test_convolution_with_other_arithmetic_keeps_free_taps():

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import numpy as np
@@ -112,12 +112,22 @@ class Crop:
 
 @dataclass(init=False, unsafe_hash=True)
 class InitialWeights:
-    """The whole model's flat vector of version 0. Only its digest is compared or encoded."""
+    """The whole model's flat vector of version 0. The digest identifies it.
+
+    The vector is no field, so a stored layout lacks it. The fields suffice for the planner.
+    """
 
     digest: str
+    kernel_norms: dict[str, tuple[float, ...]] = field(compare=False, repr=False)
+    """The norm of each output's weights, for each matrix that has a Kernel."""
 
-    def __init__(self, vector: Float32Array) -> None:
+    def __init__(self, vector: Float32Array, matrices: Sequence[Matrix]) -> None:
         self.vector, self.digest = vector, xxh3_128_hexdigest(vector.data)
+        self.kernel_norms = {
+            matrix.name: tuple(np.linalg.norm(matrix.get_weight(vector), axis=0).tolist())
+            for matrix in matrices
+            if matrix.kernel
+        }
 
 
 @dataclass(frozen=True)

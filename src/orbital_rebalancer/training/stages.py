@@ -226,11 +226,7 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
             saved_flops += 3 * product_flops - 2 * filter_flops
             saved_forward_flops += product_flops - filter_flops
 
-    def compute_base_norms(matrix: Matrix) -> tuple[float, ...]:
-        if stage is not Stage.TIED_UPDATE or matrix not in input_counts:
-            return ()
-        weights = matrix.get_weight(layout.get_preinstalled_vector())
-        return tuple(np.linalg.norm(weights, axis=0).tolist())
+    base = layout.preinstalled if stage is Stage.TIED_UPDATE else None
 
     def shift_offset(offset: int) -> int:
         return offset - sum(
@@ -245,7 +241,7 @@ def _build_stage_layout(layout: ParameterLayout, stage: Stage) -> ParameterLayou
             input_count=input_counts.get(matrix, matrix.input_count),
             weight_offset=shift_offset(matrix.weight_offset),
             bias_offset=None if matrix.bias_offset is None else shift_offset(matrix.bias_offset),
-            base_norms=compute_base_norms(matrix),
+            base_norms=base.kernel_norms.get(matrix.name, ()) if base else (),
         )
         for matrix in layout.matrices
     )

@@ -58,7 +58,8 @@ class Trainer:
             part.read(parameters) for part in self.model.layout.frozen
         )
         if self._is_preinstalled:
-            self.model.layout = replace(self.model.layout, preinstalled=InitialWeights(parameters))
+            weights = InitialWeights(parameters, self.model.layout.matrices)
+            self.model.layout = replace(self.model.layout, preinstalled=weights)
 
     def export_initial_weights(self) -> NamedArrays:
         """Return the flat vector of version 0 under the name "", and the model's constants."""

@@ -155,7 +155,8 @@ def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor)
     def is_exact(names: list[str], stage: Stage) -> bool:
         selected = select_kernels(names)
         if stage.needs_initial_weights:
-            selected = replace(selected, preinstalled=InitialWeights(model.parameters.copy()))
+            weights = InitialWeights(model.parameters.copy(), selected.matrices)
+            selected = replace(selected, preinstalled=weights)
         layers = [layer for layer in model.observed_layers if layer.matrix.name in names]
         if not (convolutions := _tie_layers(selected, layers, stage)):
             return True
