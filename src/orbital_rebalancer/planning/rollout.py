@@ -261,7 +261,7 @@ class Rollout:
                 self.work += PATH_SEARCH_WORK * max(slot_count, 0) / MAX_SLOT_COUNT
         stride_s, step = self._choose_stride(), None
         is_short = (
-            is_led and state.is_training and max(2 * state.round_s, state.path.supply_s) < stride_s
+            is_led and state.is_training and 2 * state.round_s < stride_s
         )
         if is_short and not needs_restoration(planner.scenario, snapshot):
             share = min(1 - self.progresses[-1], 1 / MIN_STRIDE_COUNT)
@@ -279,24 +279,20 @@ class Rollout:
         has_spare_steps = 2 * self._count_spare_steps() > min(self._max_work, self._max_step_count)
         if has_spare_steps and is_import_path(planner.scenario.planner.policy):
             return 0.0  # The user's demand may change in every epoch.
-        elapsed_s, count = (
-            time_s - self.snapshots[0].time_s,
-            min(STRIDE_COUNT, self._max_work / 2, self._max_step_count / 2),
-        )
-        stride_s = max(self._estimate_s / count * self._stride_ratio, ELAPSED_SHARE * elapsed_s)
+        elapsed_s = time_s - self.snapshots[0].time_s
+        stride_s = self._estimate_s / STRIDE_COUNT * self._stride_ratio
+        stride_s = max(stride_s, ELAPSED_SHARE * elapsed_s)
+        # The steps must last to the end, even if each has a solve.
+        remaining_s = max(self._estimate_s - elapsed_s, elapsed_s / 2)
+        min_stride_s = 2 * remaining_s / max(self._count_spare_steps(), 2)
         is_moving = planner.strategy.may_move(self._state) or self._state.path.stock_count
         if is_moving and self._state.next_solve_s <= time_s:
             # Tiles count only from the end of their stride, and the first are worth the most.
             stride_s = min(stride_s, max(elapsed_s, stride_s / 4))
             if any(len(step.schedule.transfers) for step in self.steps[-2:]):
-                shortest_s = (
-                    2
-                    * max(self._estimate_s - elapsed_s, elapsed_s / 2)
-                    / max(self._count_spare_steps(), 1)
-                )
-                stride_s = min(stride_s, max(MAX_MOVING_STRIDE_S, shortest_s))
-            stride_s = max(stride_s, 2 * planner.redistributor.tile_s)
-        return min(stride_s, planner.scenario.training.horizon_s - time_s)
+                stride_s = min(stride_s, MAX_MOVING_STRIDE_S)
+            min_stride_s = max(min_stride_s, 2 * planner.redistributor.tile_s)
+        return min(max(stride_s, min_stride_s), planner.scenario.training.horizon_s - time_s)
 
     def _record_step(self, step: Step) -> None:
         schedule, self._state = step.schedule, self.planner.restore_state(step.end)
