@@ -24,6 +24,7 @@ from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.strides import Step, take_stride
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
@@ -35,6 +36,8 @@ STRIDE_COUNT = 24
 """A job of the estimated length has this many strides."""
 MIN_STRIDE_COUNT = 6
 """While the pace is steady, strides double up to this part of the job."""
+SPLIT_STRIDE_RATIO = 0.5
+"""A cohort with under half of the fleet changes often, so its strides are shorter."""
 STEADY_TOLERANCE = 0.06
 """The pace is steady if no tile moves, and two strides' rates of progress differ by this share."""
 ELAPSED_SHARE = 0.08
@@ -260,9 +263,7 @@ class Rollout:
                 slot_count = (state.path.end_s - snapshot.time_s) / (state.path.slot_s or math.inf)
                 self.work += PATH_SEARCH_WORK * max(slot_count, 0) / MAX_SLOT_COUNT
         stride_s, step = self._choose_stride(), None
-        is_short = (
-            is_led and state.is_training and 2 * state.round_s < stride_s
-        )
+        is_short = is_led and state.is_training and 2 * state.round_s < stride_s
         if is_short and not needs_restoration(planner.scenario, snapshot):
             share = min(1 - self.progresses[-1], 1 / MIN_STRIDE_COUNT)
             limit = share * self.decision.remaining_progress
@@ -281,7 +282,7 @@ class Rollout:
             return 0.0  # The user's demand may change in every epoch.
         elapsed_s = time_s - self.snapshots[0].time_s
         stride_s = self._estimate_s / STRIDE_COUNT * self._stride_ratio
-        stride_s = max(stride_s, ELAPSED_SHARE * elapsed_s)
+        stride_s = max(stride_s, ELAPSED_SHARE * min(self._stride_ratio, 1) * elapsed_s)
         # The steps must last to the end, even if each has a solve.
         remaining_s = max(self._estimate_s - elapsed_s, elapsed_s / 2)
         min_stride_s = 2 * remaining_s / max(self._count_spare_steps(), 2)
@@ -309,3 +310,6 @@ class Rollout:
         is_steady = abs(later - earlier) < STEADY_TOLERANCE * later and not len(schedule.transfers)
         self._stride_ratio = min(2 * self._stride_ratio, STRIDE_COUNT / MIN_STRIDE_COUNT)
         self._stride_ratio = self._stride_ratio if is_steady else 1.0
+        member_count = np.count_nonzero(schedule.hops["kind"] == HopKind.REDUCE)
+        if schedule.recipe and 2 * member_count < len(step.sample_totals):
+            self._stride_ratio = SPLIT_STRIDE_RATIO

@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.snapshots import apply_transfers, delay_snapshot
 from orbital_rebalancer.planning.stage_choice import record_stage_rounds
 from orbital_rebalancer.planning.subnets import find_subnets
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import OpenTransfers
@@ -75,6 +76,7 @@ def take_stride(
     busy_s = handover_s * (len(_list_leaders(snapshot, path, start_s + stride_s)) - 1)
     count = max((stride_s - busy_s) / epoch_s, 1.0)
     if has_round:
+        limit = min(limit, _limit_missed_progress(snapshot, state, draft))
         count = max(math.floor(min(count, math.ceil(limit * draft.predicted_rounds))), 1)
         affordable_count = _count_affordable_steps(planner, snapshot, path, draft, stride_s)
         if affordable_count < min(count, 2):
@@ -133,6 +135,17 @@ def _list_leaders(snapshot: PlannerInput, path: LeaderPath, end_s: float) -> lis
             break
         leaders, time_s = [*leaders, successor], max(due_s, time_s)
     return leaders
+
+
+def _limit_missed_progress(snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> float:
+    """Return the progress after which a round would wait for a class, or stop waiting for one."""
+    is_sampled = draft.sample_totals @ snapshot.held_counts > 0
+    spare = TUNING.max_missed_progress - np.broadcast_to(state.missed_progress, is_sampled.shape)
+    if (
+        is_sampled & (spare <= 0)
+    ).any() and draft.forest.deadline_s > snapshot.time_s + 2 * state.round_s:
+        return 0.0
+    return float(spare.min(initial=np.inf, where=~is_sampled & (spare > 0)))
 
 
 def _count_affordable_steps(
