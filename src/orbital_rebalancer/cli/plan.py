@@ -128,7 +128,8 @@ def _print_plan(report: dict[str, Any]) -> None:
 
 def _print_alternatives(alternatives: Sequence[Any]) -> None:
     print(
-        "\nThe planner has scheduled these candidates. The earliest wins, but a move must gain 5%:"
+        "\nThe planner has scheduled these candidates. The earliest wins, but a move and a lease "
+        "must each gain 5%:"
     )
     print_table(
         ("leader", "algorithm", "move", "time (s)", "moved tiles", "energy (Wh)", "chosen"),

@@ -227,6 +227,9 @@ class Selection:
             has_other_leader = excluded_count > len(last.path.rules.excluded)
             is_change = decision.action.is_in_orbit != last.decision.action.is_in_orbit
             margin = TUNING.min_move_gain * (proposal.has_move and not has_moved)
+            margin += TUNING.min_lease_gain * (
+                decision.action.is_in_orbit and snapshot.leader is None
+            )
             skips_table = has_table_path and not decision.path_rules.follows_table
             if has_other_leader or skips_table or (is_change and snapshot.round_count):
                 margin += TUNING.min_change_gain
@@ -315,7 +318,7 @@ class Selection:
         if not candidate.proposal.has_move or self._snapshot.round_count:
             return True
         return all(
-            item.overspending_cost or _trains_faster(candidate, item.rollout)
+            item.overspending_cost or _trains_faster(candidate, item)
             for item in self.required
             if item.is_priced and item.is_in_orbit == candidate.is_in_orbit
         )
@@ -350,9 +353,10 @@ def _restrict_move(candidate: Candidate) -> Proposal:
     return candidate.proposal._replace(decision=decision)
 
 
-def _trains_faster(move: Candidate, unmoved: Rollout) -> bool:
+def _trains_faster(move: Candidate, required: Candidate) -> bool:
     """Return whether move gains its margin without luck at a ground pass or in an extrapolation."""
-    rollout, ratio = move.rollout, math.exp(move.margin)
+    rollout, unmoved = move.rollout, required.rollout
+    ratio = math.exp(move.margin - required.margin)
     if rollout.progresses[-1] < 1:
         if rollout.error or rollout.end_s >= rollout.planner.scenario.training.horizon_s:
             return True  # Its cost extrapolates nothing.

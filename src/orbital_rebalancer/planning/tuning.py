@@ -12,6 +12,11 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
     """Share of the time that a job's first move must save, and ideal data for a later one."""
+    min_lease_gain: float = 0.05
+    """Share of the time that a lease must save, since the ground commits every round at once.
+
+    It must not exceed min_move_gain, or a move on the ground could displace a sooner lease.
+    """
     min_change_gain: float = 0.1
     """Share of the remaining time that another aggregator or leader must save in mid-run."""
     local_step_tolerance: float = 0.2
