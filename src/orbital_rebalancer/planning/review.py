@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT
 from orbital_rebalancer.planning.selection import Selection, select_first_decision
 from orbital_rebalancer.planning.strategy import is_search_blocking
 from orbital_rebalancer.planning.tuning import TUNING
@@ -19,8 +18,6 @@ if TYPE_CHECKING:
 
 PACE_TOLERANCE = 1.25
 """A decision stands while the time and the rounds stay within this multiple of its forecast."""
-REVIEW_STEP_COUNT = 32
-"""Later roll-outs are coarser than the first, which is also the forecast."""
 MAX_LOST_SHARE = 0.5
 """A leader that loses this share of its time is compared with the best other one."""
 
@@ -31,6 +28,8 @@ def review_decision(planner: "Planner", snapshot: PlannerInput, state: PlannerSt
     decision, has_lease = state.pending_decision or state.decision, snapshot.leader is not None
     is_outdated = decision.search_s is None or has_lease > decision.action.is_in_orbit
     is_outdated |= state.has_lease > has_lease
+    if snapshot.follows_outage:  # The lease protocol has dealt with that leader's failure.
+        state.pace = replace(state.pace, lost_s=0.0)
     is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
     is_due = is_due and not state.pending_decision and not _is_on_pace(planner, snapshot, state)
     state.has_lease = has_lease
@@ -57,8 +56,7 @@ def _decide(
     if _is_initial(planner, snapshot, state) and not is_measured:
         selection = select_first_decision(planner)
     else:
-        step_count = MAX_STEP_COUNT if state.decision.search_s is None else REVIEW_STEP_COUNT
-        selection = Selection(planner, snapshot, state, is_leader_failing, step_count)
+        selection = Selection(planner, snapshot, state, is_leader_failing)
     state.pending_decision = decision = selection.build_decision()
     if is_measured:
         state.search_wall_s = time.perf_counter() - started_s
@@ -98,7 +96,9 @@ def _is_on_pace(planner: "Planner", snapshot: PlannerInput, state: PlannerState)
     """Return whether the job still follows the roll-out of its decision."""
     decision, progress = state.decision, state.progress.progress
     elapsed_s = snapshot.time_s - (decision.search_s or 0.0)
-    delay_s = max(_measure_lateness(snapshot.time_s, state), state.pace.lost_s)
+    late_s = _measure_lateness(snapshot.time_s, state)
+    late_s *= late_s > TUNING.min_change_gain * decision.outcome.time_s  # No change gains less.
+    delay_s = max(late_s, state.pace.lost_s)
     final_progress = decision.progress + decision.remaining_progress
     needed_wh = (
         TUNING.budget_margin * state.predict_remaining_share() * decision.outcome.training_wh

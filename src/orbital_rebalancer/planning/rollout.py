@@ -84,7 +84,9 @@ class Rollout:
         self._max_work = min(MAX_SATELLITE_STEP_COUNT / count, MAX_WORK)
         self._max_step_count = max_step_count
         horizon_s = planner.scenario.training.horizon_s - snapshot.time_s
-        self._estimate_s = min(self.decision.outcome.time_s, 3 * self.decision.ideal_s, horizon_s)
+        # An estimate means little beyond the contacts that the search has seen.
+        seen_s = max(3 * self.decision.ideal_s, state.path.end_s - snapshot.time_s)
+        self._estimate_s = min(self.decision.outcome.time_s, seen_s, horizon_s)
 
     @property
     def end_s(self) -> float:
@@ -187,8 +189,10 @@ class Rollout:
         first = first if self.count_moved_tiles() or 2 * later_rate < rate else rounds[0]
         start, final = self.snapshots[first], self.snapshots[-1]
         ratio = missing / max(self.progresses[-1] - self.progresses[first], 1e-30)
+        time_s = self._bound_rest(ratio * (final.time_s - start.time_s), share)
+        ratio = time_s / (final.time_s - start.time_s)
         return Outcome(
-            time_s=ratio * (final.time_s - start.time_s),
+            time_s=time_s,
             round_count=ratio * (final.round_count - start.round_count),
             training_wh=ratio * (final.spent_wh - start.spent_wh - self.sum_transfer_energy(first)),
         )
@@ -239,6 +243,22 @@ class Rollout:
         times_s = [snapshot.time_s for snapshot in self.snapshots]
         return float(np.ptp(np.interp([(times_s[0] + end_s) / 2, end_s], times_s, self.progresses)))
 
+    def _bound_rest(self, time_s: float, share: float) -> float:
+        """Correct the extrapolated time_s to that share by what the search has seen ahead.
+
+        The pace so far hides a class that will be missed, and a stock that is still growing.
+        """
+        if self.progresses[-1] >= 1 or self.error:
+            return time_s
+        path, start_s = self._state.path, self.snapshots[0].time_s
+        estimate_s = start_s + share * self.decision.outcome.time_s - self.end_s
+        if not path.stock_count:
+            is_missing = max(self._state.missed_progress) > 0 and estimate_s < math.inf
+            return max(time_s, estimate_s) if is_missing else time_s
+        is_followed = self.end_s < path.finish_s <= path.end_s + path.slot_s
+        rest_s = start_s + share * (path.finish_s - start_s) - self.end_s
+        return min(time_s, max(rest_s, path.slot_s)) if is_followed else time_s
+
     def _count_checkpoint_bits(self) -> float:
         cost = self.planner.strategy.get_current_option(self._state).demand.cost
         return count_checkpoint_bits(self.planner.scenario, cost)
@@ -285,7 +305,11 @@ class Rollout:
         stride_s = max(stride_s, ELAPSED_SHARE * min(self._stride_ratio, 1) * elapsed_s)
         # The steps must last to the end, even if each has a solve.
         remaining_s = max(self._estimate_s - elapsed_s, elapsed_s / 2)
-        min_stride_s = 2 * remaining_s / max(self._count_spare_steps(), 2)
+        min_stride_s = (
+            2
+            * remaining_s
+            / max(self._count_spare_steps(), min(self._max_work, self._max_step_count) / 4)
+        )
         is_moving = planner.strategy.may_move(self._state) or self._state.path.stock_count
         if is_moving and self._state.next_solve_s <= time_s:
             # Tiles count only from the end of their stride, and the first are worth the most.
@@ -301,7 +325,9 @@ class Rollout:
         self.steps.append(step)
         self.snapshots.append(step.end)
         self.progresses.append(progress / self.decision.remaining_progress)
-        weight = (1.0 if schedule.recipe else IDLE_STEP_WEIGHT) + (len(schedule.transfers) > 0)
+        weight = 1.0 if schedule.recipe else IDLE_STEP_WEIGHT
+        if len(schedule.transfers):  # A stock is routed without a linear program.
+            weight += 0.25 if self._state.path.stock_count else 1.0
         self._step_count += min(weight, 1)
         satellite_s = (schedule.deadline_s - schedule.start_s) * len(step.sample_totals)
         self.work += weight * (1 + satellite_s / STEP_SATELLITE_SECONDS)
@@ -311,5 +337,6 @@ class Rollout:
         self._stride_ratio = min(2 * self._stride_ratio, STRIDE_COUNT / MIN_STRIDE_COUNT)
         self._stride_ratio = self._stride_ratio if is_steady else 1.0
         member_count = np.count_nonzero(schedule.hops["kind"] == HopKind.REDUCE)
-        if schedule.recipe and 2 * member_count < len(step.sample_totals):
+        is_progressing = later * self._estimate_s > 0.5
+        if is_progressing and 2 * member_count < len(step.sample_totals):
             self._stride_ratio = SPLIT_STRIDE_RATIO

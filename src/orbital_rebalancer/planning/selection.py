@@ -213,7 +213,9 @@ class Selection:
 
     def _add_candidates(self, proposals: list[Proposal], snapshot: PlannerInput) -> list[Candidate]:
         last, candidates = self._state, []
-        has_moved = not np.array_equal(snapshot.held_counts, self._planner.initial_counts)
+        has_moved = last.path.rules.has_stock or not np.array_equal(
+            snapshot.held_counts, self._planner.initial_counts
+        )
         has_table_path = any(item.decision.path_rules.follows_table for item in proposals)
         for proposal in proposals:
             decision = replace(
@@ -231,7 +233,12 @@ class Selection:
                 decision.action.is_in_orbit and snapshot.leader is None
             )
             skips_table = has_table_path and not decision.path_rules.follows_table
-            if has_other_leader or skips_table or (is_change and snapshot.round_count):
+            is_change |= last.path.rules.has_stock > decision.path_rules.has_stock
+            if (
+                has_other_leader
+                or skips_table
+                or (is_change and last.decision.search_s is not None)
+            ):
                 margin += TUNING.min_change_gain
             rollout = Rollout(self._planner, snapshot, state, self._max_step_count)
             pace = last.pace.blame_leader(excluded_count) if has_other_leader else last.pace
@@ -315,7 +322,7 @@ class Selection:
 
     def _has_gain(self, candidate: Candidate) -> bool:
         """Return False for a first move that speeds up no training under its aggregator."""
-        if not candidate.proposal.has_move or self._snapshot.round_count:
+        if not candidate.proposal.has_move or self._state.decision.search_s is not None:
             return True
         return all(
             item.overspending_cost or _trains_faster(candidate, item)
@@ -360,6 +367,8 @@ def _trains_faster(move: Candidate, required: Candidate) -> bool:
     if rollout.progresses[-1] < 1:
         if rollout.error or rollout.end_s >= rollout.planner.scenario.training.horizon_s:
             return True  # Its cost extrapolates nothing.
+        if move.proposal.path.stock_count:
+            return True  # It may train little while it grows.
         end_s = min(rollout.end_s, unmoved.end_s)
         return rollout.measure_pace(end_s) > ratio * unmoved.measure_pace(end_s)
     duration_s = rollout.predict_training_end() - move.start_s
