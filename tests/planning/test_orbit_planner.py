@@ -14,7 +14,8 @@ from planning.scheduling_worlds import (
     run_epochs,
 )
 
-from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.leader_path import LeaderPath, PathRules
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.proposals import Proposer
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
@@ -86,6 +87,18 @@ def test_leader_in_orbit_expects_a_failure_to_end(failure):
         world, msgspec.structs.replace(snapshot, leader=0, **failure), 400, 4
     ).labels
     assert (labels[:, 0] == labels[:, 2]).tolist() == [False, True, True, True]
+
+
+def test_excluded_leader_does_not_wait_for_a_successor_that_is_a_suspect():
+    contacts = connect_pairs([(0, 1), (0, 2), (1, 2), (3, 0), (3, 2)])
+    scenario, world = build_table_world(3, contacts, ORBIT_LEADER)
+    planner = build_planner(scenario, world, np.full((3, 3), 10000))
+    snapshot = planner.build_initial_snapshot()
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    state = decode_state(snapshot)
+    state.path = LeaderPath((0.0,), (1,), slot_s=10, expiry_s=500, rules=PathRules(excluded=(0,)))
+    snapshot = msgspec.structs.replace(snapshot, leader=0, silent=np.arange(3) == 1)
+    assert planner.strategy.update_path(snapshot, state).leaders[:2] == (0, 2)
 
 
 def test_slow_processors_train_on_one_tile_with_little_overhead():

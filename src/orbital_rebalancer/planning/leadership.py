@@ -151,6 +151,9 @@ class LeaderPlanner:
         if not snapshot.held_counts.any():
             return LeaderPath(expiry_s=start_s + MIN_SLOT_S, rules=rules)
         recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-4, 3))
+        due_s, successor = path.get_next_handover(snapshot.leader, start_s)
+        if successor is not None and due_s <= start_s and snapshot.silent[successor]:
+            path = msgspec.structs.replace(path, expiry_s=0.0)  # No round fits while it is overdue.
         if start_s < path.expiry_s and snapshot.leader in recent_leaders:
             return path
         if snapshot.leader in rules.excluded and path.expiry_s and start_s < 2 * path.expiry_s:
