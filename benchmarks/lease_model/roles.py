@@ -20,6 +20,7 @@ CLAUSES = {
     "standby_confirms": "a satellite confirms a dismissal although it has used the role",
     "ordered_dismissal": "a standby accepts a recruitment that a later message has overtaken",
     "used_appointment": "a satellite that has taken over stands by again for the same leader",
+    "final_resignation": "a standby that has resigned follows the one that has taken over",
     "unconfirmed_handover": "a leader that resumes after an unconfirmed handover keeps its roles",
     "old_disk": "a leader that restarts from an old disk keeps its roles",
     "rescue": "the ground does nothing once failures have used up the roles",
@@ -55,7 +56,7 @@ class Node(NamedTuple):
     serial: int = 0
     """Of the last recruitment or dismissal that it has received."""
     used_serial: int = 0
-    """serial at its last takeover."""
+    """It has taken over or resigned under every appointment up to this one."""
 
 
 class Plan(NamedTuple):
@@ -109,6 +110,7 @@ class RoleModel:
                     if target != satellite:
                         yield self.recruit_standby, satellite, target
                         yield self.dismiss_standby, satellite, target
+                    if target != satellite and self.bounds.has_handovers:
                         yield self.hand_over, satellite, target
             elif node.mode == STANDBY:
                 yield self.take_over, satellite
@@ -165,7 +167,8 @@ class RoleModel:
         """Send the whole state to a new standby, or a newer one to a present standby."""
         node = state.nodes[satellite]
         standbys, is_new = dict(node.standbys), target not in dict(node.standbys)
-        if is_new and (not node.vacancy_count or target in dict(node.dismissed)):
+        is_vacant = node.vacancy_count and not node.succession_count
+        if is_new and (not is_vacant or target in dict(node.dismissed)):
             return None
         appointment = state.message_count + 1 if is_new else standbys[target][1]
         standbys[target] = len(node.fork), appointment
@@ -175,7 +178,8 @@ class RoleModel:
             standbys=tuple(sorted(standbys.items())),
             vacancy_count=node.vacancy_count - is_new,
         )
-        replica = Node(STANDBY, node.fork, node.delivered_count)
+        later = tuple(item for item in sorted(standbys.items()) if item[0] > target)
+        replica = Node(STANDBY, node.fork, node.delivered_count, standbys=later)
         return self.post_bundle(state, "recruit", target, replica, appointment)
 
     def dismiss_standby(self, state, satellite, target, reply_target=None):
@@ -224,6 +228,9 @@ class RoleModel:
         if content[1][1] > node.used_serial or self.removed_clause == "standby_confirms":
             confirmation = "confirm", content[0], serial, satellite, content[1]
             state = state._replace(bundles=state.bundles | {confirmation})
+            if self.removed_clause != "final_resignation":
+                used_serial = max(node.used_serial, content[1][1])
+                state = self.update_node(state, satellite, used_serial=used_serial)
         return self.replace_node(state, satellite, Node())
 
     def copy_leader(self, state, bundle, clause):
@@ -235,7 +242,10 @@ class RoleModel:
         return self.replace_node(state, satellite, self.build_successor(node, clause))
 
     def take_over(self, state, satellite):
-        leader = self.build_successor(state.nodes[satellite], "takeover_without_standbys")
+        """The later standbys stay appointed, so both forks may claim them."""
+        node = state.nodes[satellite]
+        leader = self.build_successor(node, "takeover_without_standbys")
+        leader = leader._replace(standbys=node.standbys)
         state = self.update_node(state, satellite, used_serial=state.nodes[satellite].serial)
         return self.replace_node(state, satellite, leader)
 
@@ -279,7 +289,8 @@ class RoleModel:
         vacancy_count = node.vacancy_count + len(node.dismissed) - len(dismissed)
         node = node._replace(dismissed=dismissed, vacancy_count=vacancy_count)
         if 0 < node.succession_count <= count:
-            node = node._replace(succession_count=0, vacancy_count=self.bounds.standby_count)
+            vacancy_count = self.bounds.standby_count - len(node.standbys) - len(dismissed)
+            node = node._replace(succession_count=0, vacancy_count=vacancy_count)
         return self.replace_node(state, satellite, node._replace(delivered_count=count))
 
     def commit_report(self, state, report):

@@ -24,6 +24,7 @@ class Bounds(NamedTuple):
     standby_count: int = 1
     message_count: int = 2
     """Recruitments, dismissals and handovers, over all forks."""
+    has_handovers: int = 1
     rescue_count: int = 1
     walk_count: int = 1000
     step_count: int = 150

@@ -10,7 +10,7 @@ MODEL_DIRECTORY = Path(__file__).parents[3] / "benchmarks" / "lease_model"
 WALK_BOUNDS = "satellite_count=5 standby_count=2 plan_count=8 message_count=10 fault_count=2"
 CLAUSES = """
     takeover_without_standbys confirmed_dismissal standby_confirms ordered_dismissal
-    used_appointment unconfirmed_handover old_disk rescue silence_keeps_lease
+    used_appointment final_resignation unconfirmed_handover old_disk rescue silence_keeps_lease
     rescuer_without_standbys probation lesser_stops rank_expiry loser_keeps_state
     abandoned_fork_stops meter named_checkpoint published_model uplink_fallback proof_of_life
     uplink_outlasts_timeout separate_sums separate_handoffs lease_entry
