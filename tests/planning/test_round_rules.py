@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import msgspec
 import numpy as np
+import pytest
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 
 from orbital_rebalancer.planning.actions import Action
@@ -53,6 +54,27 @@ def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():
     assert _wastes_energy(world, budget, drained, small)
     assert not _wastes_energy(world, budget, snapshot, small)
     assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 99)))
+
+
+@pytest.mark.parametrize(("charged_counts", "expected"), [([1000, 1000], [0]), ([1000, 0], None)])
+def test_charged_satellite_trains_alone_if_it_has_the_classes_of_the_drained(
+    charged_counts, expected
+):
+    contacts = connect_pairs([(8, 0), *((0, index) for index in range(1, 8))], rate_bps=3e8)
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    overrides |= {"training.tiles_per_s": 0.1, "training.samples_per_round": 1}
+    overrides |= {"energy.allowance_wh_per_orbit": 17, "energy.eclipse_factor": 1}
+    scenario, world = build_table_world(8, contacts, overrides)
+    planner = build_planner(scenario, world, np.array([charged_counts] + [[1000, 1000]] * 7))
+    snapshot, budget = planner.build_initial_snapshot(), planner.budget
+    _, predictor, demand = planner.strategy.get_option(Action())
+    spare_wh = np.where(np.arange(8) == 0, 10, 2.5 * budget.sample_wh)
+    levels_wh = np.add(*budget.get_relay_reserves(0.0)) + spare_wh
+    snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
+    draft = draft_round(
+        scenario, world, predictor, budget, snapshot, demand, 0.0, TransferReservation()
+    )
+    assert (draft and draft.training["satellite"].tolist()) == expected
 
 
 def test_standbys_are_not_reached_through_drained_relays():

@@ -5,11 +5,14 @@ import sys
 from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import (
@@ -125,7 +128,41 @@ def draft_round(
     previous_s: float,
     reservation: TransferReservation,
 ) -> RoundDraft | None:
-    """Return the best affordable round, or None. previous_s is the last round's duration."""
+    """Return the best affordable round, or None. previous_s is the last round's duration.
+
+    While drained satellites charge, the others train alone if that is faster than waiting.
+    """
+    search_round = partial(_search_round, scenario, world, predictor, budget)
+    draft, is_wasteful = search_round(snapshot, demand, previous_s, reservation)
+    if not (draft and is_wasteful):
+        return draft
+    is_drained = _find_drained(world, budget, snapshot, draft)
+    held_counts = snapshot.held_counts * ~is_drained[:, None]
+    if not (is_drained.any() and np.array_equal(held_counts.any(0), snapshot.held_counts.any(0))):
+        return None
+    charged = msgspec.structs.replace(snapshot, held_counts=held_counts)
+    other, is_wasteful = search_round(charged, demand, previous_s, reservation)
+    if not other or is_wasteful:
+        return None
+    used_wh = compute_work(demand.cost, draft.sample_totals) * budget.sample_wh
+    used_wh += compute_radio_energy(world, draft.hops)
+    charging_s = HOUR_S * float(used_wh @ is_drained) / float(budget.mean_income_w @ is_drained)
+    round_s, other_s = (item.forest.deadline_s - snapshot.time_s for item in (draft, other))
+    waiting_s = max(round_s, charging_s) * draft.predicted_rounds
+    return other if other_s * other.predicted_rounds < waiting_s else None
+
+
+def _search_round(
+    scenario: Scenario,
+    world: World,
+    predictor: Predictor,
+    budget: EnergyBudget,
+    snapshot: PlannerInput,
+    demand: RoundDemand,
+    previous_s: float,
+    reservation: TransferReservation,
+) -> tuple[RoundDraft | None, bool]:
+    """Return the best affordable round, and whether it wastes drained satellites' energy."""
     training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
     previous_s = min(previous_s, training.horizon_s)  # Later contacts are slow to generate.
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
@@ -183,7 +220,17 @@ def draft_round(
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.
-    return None if best and is_auto and _wastes_energy(world, budget, snapshot, best) else best
+    return best, bool(best and is_auto and _wastes_energy(world, budget, snapshot, best))
+
+
+def _find_drained(
+    world: World, budget: EnergyBudget, snapshot: PlannerInput, draft: RoundDraft
+) -> BoolArray:
+    """Return the satellites that can afford few samples in draft, and that would charge."""
+    spare_wh = budget.compute_spare_energy(snapshot, draft.forest.deadline_s)
+    is_drained = spare_wh < DRAINED_SAMPLE_COUNT * budget.sample_wh
+    is_drained &= (budget.mean_income_w > 0) & (snapshot.levels_wh < world.energy.battery_wh)
+    return np.asarray(is_drained)
 
 
 def _wastes_energy(
@@ -192,9 +239,7 @@ def _wastes_energy(
     """Return whether drained satellites that most classes need should charge first."""
     cost, totals = draft.forest.sizes.cost, draft.sample_totals
     training_wh = compute_work(cost, totals) * budget.sample_wh
-    spare_wh = budget.compute_spare_energy(snapshot, draft.forest.deadline_s)
-    is_drained = spare_wh < DRAINED_SAMPLE_COUNT * budget.sample_wh
-    is_drained &= (budget.mean_income_w > 0) & (snapshot.levels_wh < world.energy.battery_wh)
+    is_drained = _find_drained(world, budget, snapshot, draft)
     holds_class = snapshot.held_counts > 0
     needs_drained = (totals * is_drained) @ holds_class >= (totals * ~is_drained) @ holds_class
     if (needs_drained & (is_drained @ holds_class)).mean() < 0.5:
