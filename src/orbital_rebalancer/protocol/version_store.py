@@ -1,10 +1,13 @@
 """The ground's model versions, and the files that make them durable (P2)."""
 
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
@@ -37,6 +40,9 @@ from orbital_rebalancer.training.server_state import (
 from orbital_rebalancer.training.stages import expand_published_parameters, get_stage_layout
 from orbital_rebalancer.training.trainer import compute_balanced_accuracy
 
+MAX_CACHED_EVALUATION_COUNT = 256
+"""Checkpoints can wait for a station during many rounds."""
+
 
 class VersionStore(ModelServer):
     """Replaying the log reads no tensor. recover_state then loads the newest state alone."""
@@ -44,6 +50,10 @@ class VersionStore(ModelServer):
     def __init__(self, config: ModelConfig, evaluate: Callable[[Float32Array], FloatArray]) -> None:
         super().__init__(config)
         self._evaluate = evaluate
+        self._recalls: dict[bytes, FloatArray] = {}
+        """By the hash of the evaluated parameters, oldest first."""
+        self._model_lock = threading.Lock()
+        """evaluate and export load their parameters into one model."""
         self._versions: list[TensorFiles] = []
         self._last_recipe: Recipe | None = None
         self.report_files: list[str] = []
@@ -104,13 +114,29 @@ class VersionStore(ModelServer):
         )
         return (yield from self._evaluate_version(outcome, {}))
 
+    def prepare_evaluation(self, checkpoint: bytes) -> None:
+        """Fill the cache for a checkpoint that may arrive. Another thread may call this."""
+        # If the evaluation fails, it is repeated once the checkpoint has arrived.
+        with self._model_lock, suppress(Exception):
+            state = self._decode_checkpoint(checkpoint)
+            parameters = expand_published_parameters(self._layout, state)
+            if len(self._recalls) == MAX_CACHED_EVALUATION_COUNT:
+                del self._recalls[next(iter(self._recalls))]
+            self._recalls[xxh3_128_digest(parameters.data)] = self._evaluate(parameters)
+
+    def _compute_recalls(self) -> FloatArray:
+        parameters = expand_published_parameters(self._layout, self.state)
+        with self._model_lock:
+            recalls = self._recalls.pop(xxh3_128_digest(parameters.data), None)
+            return self._evaluate(parameters) if recalls is None else recalls
+
     def _evaluate_version(
         self, outcome: RoundOutcome, update_file: dict[str, bytes]
     ) -> Effects[ModelVersion]:
         version = len(self._versions)
         with ThreadPoolExecutor(1) as executor:  # a large model is evaluated in other processes
             state_file = executor.submit(self._encode_state, version)
-            recalls = self._evaluate(expand_published_parameters(self._layout, self.state))
+            recalls = self._compute_recalls()
         return ModelVersion(
             version=version,
             files=(yield from self._store_version(version, update_file, state_file.result())),
@@ -165,7 +191,8 @@ class VersionStore(ModelServer):
     ) -> dict[str, bytes]:
         logged_name = self._versions[version].model if version < len(self._versions) else None
         parameters = expand_published_parameters(self._layout, self.state)
-        model = self._config.export(parameters, logged_name)
+        with self._model_lock:
+            model = self._config.export(parameters, logged_name)
         model_file = {build_file_name(version, "model", model): model}
         return model_file | (state_file or self._encode_state(version))
 

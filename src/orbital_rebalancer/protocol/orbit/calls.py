@@ -189,6 +189,8 @@ class AttemptRequest(msgspec.Struct, frozen=True, tag=True):
     ticks: list[Tick]
     next_snapshot: PlannerInput | None = None
     """What the leader expects to plan from next. It only fills a cache."""
+    checkpoint: bytes = b""
+    """The one that the leader has just posted to the ground. It only fills a cache too."""
 
 
 class DeadlineRequest(msgspec.Struct, frozen=True, tag=True):

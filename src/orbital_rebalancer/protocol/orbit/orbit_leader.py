@@ -337,7 +337,8 @@ class OrbitLeader:
         is_predictable &= not state.dead_links
         next_snapshot = self._build_snapshot(next_state) if is_predictable else None
         ticks = build_ticks(tag, schedule, state.ledger.transfers)
-        answer: Confirmation = yield AskService(AttemptRequest(payload, *ticks, next_snapshot))
+        request = AttemptRequest(payload, *ticks, next_snapshot, self._outbox.posted_checkpoint)
+        answer: Confirmation = yield AskService(request)
         if answer.may_have_started:
             return None
         started_clock_s = config.read_clock_s() - answer.elapsed_wall_s

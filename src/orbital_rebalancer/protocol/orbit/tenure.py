@@ -124,6 +124,7 @@ class LeaderOutbox:
         self.spending = SpendingEstimate(config, courier, replica, tenure)
         self._compute_w = config.energy.compute_w
         self._resend_delay_s = config.scenario.ground.round_overhead_s + RESEND_DELAY_S
+        self.posted_checkpoint = b""
 
     def measure_checkpoint(self) -> Effects[None]:
         """Route a checkpoint without sending it, if a budget needs its cost before the first."""
@@ -337,6 +338,7 @@ class LeaderOutbox:
             downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
         if report.tensors:
             yield from self._server.publish_checkpoint(report.tensors)
+            self.posted_checkpoint = report.tensors
             downlink.checkpoint_round_count = self._replica.state.round_count
             downlink.checkpoint_s = self._courier.time_s
             downlink.checkpoint_size = len(report.tensors), routing.energy_wh / request.bits

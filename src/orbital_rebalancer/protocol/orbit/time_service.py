@@ -253,14 +253,22 @@ class TimeService:
         while isinstance(reply, calls.Request):
             answer = yield from self._serve_request(reply)
             yield self._build_send(node, tag := self._build_call_tag(), answer)
-            if isinstance(reply, calls.AttemptRequest) and reply.next_snapshot is not None:
-                yield effects.RunInBackground(partial(self._prepare_plan, reply.next_snapshot))
+            if isinstance(reply, calls.AttemptRequest):
+                yield from self._fill_caches(reply)
             reply = yield from self._receive_reply(tag, node, node)
         # A process that has restarted since its request answers without having begun the plan.
         if self._is_attempt_running and not (isinstance(reply, Status) and reply.is_durable):
             yield effects.AbandonAttempt(node)
         yield from self._await_deadline()
         return (yield from self._note_status(node, reply))
+
+    def _fill_caches(self, request: calls.AttemptRequest) -> Effects[None]:
+        """Compute during the attempt what the events after it are likely to need."""
+        if request.checkpoint:
+            prepare_evaluation = self._log.server.prepare_evaluation
+            yield effects.RunInBackground(partial(prepare_evaluation, request.checkpoint))
+        if request.next_snapshot is not None:
+            yield effects.RunInBackground(partial(self._prepare_plan, request.next_snapshot))
 
     def _await_deadline(self) -> Effects[None]:
         if self._is_attempt_running:
