@@ -89,7 +89,7 @@ class Connection:
         """What the next flush moves to _outgoing, from where it may be written."""
         self._outgoing: deque[memoryview] = deque()
         self.unsent_byte_count = 0
-        self._is_established = False
+        self._is_established = self._is_write_blocked = False
         self.is_connecting = True
         self.is_closed = False
         self.refusal: Refusal | None = None
@@ -245,11 +245,14 @@ class Connection:
                 else:
                     self._outgoing.popleft()
         except _WOULD_BLOCK:
+            self._is_write_blocked = True
             self._poller.add_writer(self._descriptor, self._write_frames)
         except OSError:
             self._abort_later()
         else:
-            self._poller.remove_writer(self._descriptor)
+            if self._is_write_blocked:  # asyncio is slow to find that there is no writer
+                self._is_write_blocked = False
+                self._poller.remove_writer(self._descriptor)
             if self.is_closed:
                 self.abort()
 
