@@ -69,3 +69,24 @@ def test_manifest_that_a_changed_bit_loses_is_reported_but_an_interrupted_append
         disk.replace_files({name: flipped})
         parts = PartStore(disk, damaged_names.append).load_parts()
         assert damaged_names == ([] if parts == {"role": b"second"} else [name]), position
+
+
+def test_unchanged_parts_are_not_written_again():
+    disk, constant = MemoryDisk(Random(0)), bytes(MAX_INLINE_BYTES)
+    store = PartStore(disk)
+    for number in range(20):
+        parts = {"constant": constant, f"part {number % 3}": bytes([number])}
+        assert store.save_parts(parts)
+        assert PartStore(disk).load_parts() == parts
+    assert sum(map(len, disk.copy_files().values())) < 2 * MAX_INLINE_BYTES
+
+
+def test_save_after_a_rollback_of_the_open_file_keeps_no_old_part():
+    disk = MemoryDisk(Random(0))
+    store = PartStore(disk)
+    store.save_parts({"replica": b"old", "role": b"1"})
+    ((name, data),) = disk.copy_files().items()
+    store.save_parts({"replica": b"new", "role": b"2"})
+    disk.truncate(name, len(data))
+    assert store.save_parts({"replica": b"new", "role": b"3"})
+    assert PartStore(disk).load_parts() == {"replica": b"new", "role": b"3"}

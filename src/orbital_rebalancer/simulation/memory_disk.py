@@ -68,6 +68,8 @@ class MemoryDisk:
     def get_size(self, name: str) -> int:
         return len(self._get_file(name).data)
 
+    stat_size = get_size
+
     def _require_readable(self, name: str, first: int, stop: int) -> None:
         sectors = range(first // SECTOR_BYTES, -(-stop // SECTOR_BYTES))
         if self.has_read_outage or any(map(sectors.__contains__, self._files[name].bad_sectors)):

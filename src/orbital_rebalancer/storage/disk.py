@@ -27,6 +27,9 @@ class Disk(Protocol):
     def get_size(self, name: str) -> int:
         """Return a file's size in bytes."""
 
+    def stat_size(self, name: str) -> int:
+        """Like get_size, for the file that has this name now. No file is opened."""
+
     def read_file(self, name: str) -> bytes:
         """Return a whole file."""
 
@@ -145,6 +148,10 @@ class DirectoryDisk:
     def get_size(self, name: str) -> int:
         with self._report_errors(name):
             return os.fstat(self._open_descriptor(name, os.O_RDONLY)).st_size
+
+    def stat_size(self, name: str) -> int:
+        with self._report_errors(name):
+            return self._identify_file(name)[1]
 
     def read_file(self, name: str) -> bytes:
         buffer = memoryview(bytearray(self.get_size(name)))

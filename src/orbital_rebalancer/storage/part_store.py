@@ -2,11 +2,13 @@
 
 A manifest maps each part's name to its bytes, or to the name of the file that holds them. Manifests
 are appended to a numbered file, each after its length and XXH3-64. The last intact one is current.
+A file's first manifest is complete, and the later ones omit the bytes that have not changed.
 """
 
 import contextlib
 import struct
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
@@ -16,9 +18,19 @@ from orbital_rebalancer.storage.disk import Disk
 
 MAX_INLINE_BYTES = 2**17
 MAX_MANIFEST_FILE_BYTES = 2**20
+"""Or twice the file's first manifest, if that is more."""
 _MANIFEST_PREFIX = f"{PART_PREFIX}manifests-"
 _HEADER = struct.Struct("<QQ")
-_MANIFEST_DECODER = msgspec.msgpack.Decoder(tuple[dict[str, bytes], dict[str, str]])
+
+
+class _Manifest(msgspec.Struct, array_like=True):
+    inline: dict[str, bytes]
+    file_names: dict[str, str]
+    removed: list[str] | None = None
+    """Unless None, inline updates that of the previous manifest, which loses these parts."""
+
+
+_MANIFEST_DECODER = msgspec.msgpack.Decoder(_Manifest)
 
 
 def _build_file_name(data: bytes) -> str:
@@ -38,16 +50,30 @@ def _is_truncated(payload: bytes) -> bool:
     return False
 
 
-def _find_last_manifest(data: bytes) -> tuple[bytes | None, bool]:
+def _find_last_manifest(data: bytes) -> tuple[_Manifest | None, bool]:
     """Also return whether a corrupt frame follows it. An interrupted append leaves none."""
-    manifest, position = None, _HEADER.size
+    manifest: _Manifest | None = None
+    position = _HEADER.size
     while position <= len(data):
         byte_count, digest = _HEADER.unpack_from(data, position - _HEADER.size)
         payload = data[position : position + byte_count]
         if xxh3_64_intdigest(payload) != digest:
             return manifest, len(payload) == byte_count or not _is_truncated(payload)
-        manifest, position = payload, position + byte_count + _HEADER.size
+        previous, manifest = manifest, _MANIFEST_DECODER.decode(payload)
+        if previous is not None and manifest.removed is not None:
+            manifest.inline = previous.inline | manifest.inline
+            for key in manifest.removed:
+                manifest.inline.pop(key, None)
+        position += byte_count + _HEADER.size
     return manifest, False
+
+
+class _ManifestFile(NamedTuple):
+    name: str
+    byte_count: int
+    max_byte_count: int
+    inline: dict[str, bytes]
+    """The inline parts as of its last manifest."""
 
 
 class PartStore:
@@ -67,8 +93,8 @@ class PartStore:
         self._record_damage, self._verify_disk = record_damage, verify_disk
         self._files: dict[str, tuple[bytes, str]] = {}
         """By part, the bytes and the name of each synced file."""
-        self._manifest_file: tuple[str, int] | None = None
-        """The name and size of the file to append to. None if its end may be torn."""
+        self._manifest_file: _ManifestFile | None = None
+        """The file to append to. None if its end may be torn."""
 
     def load_parts(self) -> dict[str, bytes]:
         self._files, self._manifest_file = {}, None
@@ -78,7 +104,7 @@ class PartStore:
                 if is_corrupt:
                     self._record_damage(name)
                 if manifest:
-                    return self._read_parts(*_MANIFEST_DECODER.decode(manifest))
+                    return self._read_parts(manifest.inline, manifest.file_names)
         return {}
 
     def _read_parts(self, parts: dict[str, bytes], names: dict[str, str]) -> dict[str, bytes]:
@@ -101,7 +127,7 @@ class PartStore:
             files = self._write_large_parts(parts, existing)
             names = {key: name for key, (_, name) in files.items()}
             inline = {key: data for key, data in parts.items() if key not in files}
-            manifest_name = self._append_manifest(msgspec.msgpack.encode((inline, names)), existing)
+            manifest_name = self._append_manifest(_Manifest(inline, names), existing)
         except OSError:
             self._manifest_file = None
             return False
@@ -129,17 +155,33 @@ class PartStore:
             self._disk.sync_directory()
         return files
 
-    def _append_manifest(self, manifest: bytes, existing: list[str]) -> str:
+    def _append_manifest(self, manifest: _Manifest, existing: list[str]) -> str:
         """Return the name of the file that now ends with manifest."""
-        name, byte_count = self._manifest_file or ("", 0)
-        if name not in existing or byte_count > MAX_MANIFEST_FILE_BYTES:
+        file, inline = self._manifest_file, manifest.inline
+        if (
+            file is not None
+            and file.name in existing
+            and self._disk.stat_size(file.name) == file.byte_count <= file.max_byte_count
+        ):
+            changed = {key: data for key, data in inline.items() if file.inline.get(key) != data}
+            removed = sorted(file.inline.keys() - inline.keys())
+            byte_count = self._append_frame(
+                file.name, _Manifest(changed, manifest.file_names, removed)
+            )
+            file = file._replace(byte_count=file.byte_count + byte_count, inline=inline)
+        else:
             names = _list_manifest_files(existing)
             number = int(names[-1].removeprefix(_MANIFEST_PREFIX)) + 1 if names else 0
-            name, byte_count = f"{_MANIFEST_PREFIX}{number:09d}", 0
-        frame = _HEADER.pack(len(manifest), xxh3_64_intdigest(manifest)) + manifest
-        self._disk.append(name, frame)
-        self._disk.sync_file(name)
-        if byte_count == 0:
+            byte_count = self._append_frame(name := f"{_MANIFEST_PREFIX}{number:09d}", manifest)
             self._disk.sync_directory()
-        self._manifest_file = name, byte_count + len(frame)
-        return name
+            max_byte_count = max(MAX_MANIFEST_FILE_BYTES, 2 * byte_count)
+            file = _ManifestFile(name, byte_count, max_byte_count, inline)
+        self._manifest_file = file
+        return file.name
+
+    def _append_frame(self, name: str, manifest: _Manifest) -> int:
+        """Return the number of bytes that are appended and synced."""
+        payload = msgspec.msgpack.encode(manifest)
+        self._disk.append(name, _HEADER.pack(len(payload), xxh3_64_intdigest(payload)) + payload)
+        self._disk.sync_file(name)
+        return _HEADER.size + len(payload)

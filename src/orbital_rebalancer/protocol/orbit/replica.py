@@ -1,16 +1,30 @@
 """How entries and notices change the fork that a leader or a standby holds."""
 
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.protocol.messages import MAX_AMENDMENT_COUNT
 from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica
 from orbital_rebalancer.protocol.orbit.entry_codec import compress_entry, decompress_entry
-from orbital_rebalancer.records.chain import decode_entry
+from orbital_rebalancer.records.chain import ChainEntry, decode_entry
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
+
+_REPLICA_DECODER = build_decoder(Replica)
+
+
+@lru_cache(MAX_AMENDMENT_COUNT + 2)
+def _decode_compressed_entry(data: bytes) -> ChainEntry:
+    """The cache holds the entries of one epoch, which are read again at its commit."""
+    return decode_entry(decompress_entry(data))
 
 
 def list_open_plans(replica: Replica) -> list[Plan]:
     """Return the plan of the open epoch and any amendment. The caller checks has_open_plan."""
     plans: list[Plan] = []
     while not plans or plans[0].attempt:
-        plan = decode_log_record(decompress_entry(replica.tail[-1 - len(plans)][1]))
+        plan = _decode_compressed_entry(replica.tail[-1 - len(plans)][1]).record
         assert isinstance(plan, Plan)
         plans.insert(0, plan)
     return plans
@@ -28,7 +42,16 @@ def has_epoch(replica: Replica, epoch: int) -> bool:
 
 def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     """Extend replica by the entry in payload, and return it."""
-    record, digest = decode_entry(payload)
+    return _extend_replica(replica, decode_entry(payload), compress_entry(payload))
+
+
+def append_compressed_entry(replica: Replica, data: bytes) -> LogRecord:
+    """Like append_entry, for the result of compress_entry."""
+    return _extend_replica(replica, _decode_compressed_entry(data), data)
+
+
+def _extend_replica(replica: Replica, entry: ChainEntry, data: bytes) -> LogRecord:
+    record, digest = entry
     assert isinstance(record, Plan | Commit | Succession), "satellites write no other entries"
     assert record.previous_hash == replica.head_hash, "the entry does not extend the replica"
     if isinstance(record, Commit):
@@ -36,7 +59,7 @@ def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     elif isinstance(record, Succession):
         replica.state = replica.state.apply_change_of_leader(record)
     replica.has_open_plan = isinstance(record, Plan)
-    replica.tail.append((digest, compress_entry(payload)))
+    replica.tail.append((digest, data))
     return record
 
 
@@ -49,3 +72,20 @@ def apply_notice(replica: Replica, notice: Notice) -> bool:
         return notice.lease == replica.notice.lease and notice.epoch < replica.notice.epoch
     replica.notice, replica.tail = notice, tail
     return True
+
+
+def encode_replica(replica: Replica) -> dict[str, bytes]:
+    """Return the parts of replica. Each entry has its own, since a tail can grow for hours."""
+    head = replace(replica, tail=[(digest, b"") for digest, _ in replica.tail])
+    return {"replica": encode(head)} | {digest.hex(): data for digest, data in replica.tail}
+
+
+def list_replica_parts(replica: Replica) -> list[str]:
+    return ["replica", *(digest.hex() for digest, _ in replica.tail)]
+
+
+def decode_replica(parts: dict[str, bytes]) -> Replica:
+    """Before format version 8, the part "replica" also held the entries."""
+    replica: Replica = _REPLICA_DECODER.decode(parts["replica"])
+    replica.tail = [(digest, data or parts[digest.hex()]) for digest, data in replica.tail]
+    return replica

@@ -42,10 +42,16 @@ from orbital_rebalancer.protocol.orbit.courier import (
     Mailbox,
     join_fragments,
 )
-from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
-from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
+from orbital_rebalancer.protocol.orbit.replica import (
+    append_compressed_entry,
+    apply_notice,
+    decode_replica,
+    encode_replica,
+    get_open_plan,
+    list_replica_parts,
+)
 from orbital_rebalancer.protocol.orbit.tenure import Tenure
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -64,7 +70,7 @@ MAX_WAITING_COUNT = 8
 
 
 class RoleState(msgspec.Struct):
-    """The part "role". The others are "replica", "waiting", "server", "sum" and the parcels."""
+    """The part "role". The others are "waiting", "server", "sum", the replica's and the parcels."""
 
     mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
     tenure: Tenure | None = None
@@ -92,7 +98,6 @@ class RoleState(msgspec.Struct):
 
 
 _ROLE_DECODER = build_decoder(RoleState)
-_REPLICA_DECODER = build_decoder(Replica)
 _WAITING_DECODER = build_decoder(list[Replication])
 _FRAGMENTS_DECODER = build_decoder(list[bytes])
 _STATE_DECODER = build_decoder(CommittedState)
@@ -113,7 +118,7 @@ class OrbitRole:
         self._waiting: list[Replication] = _WAITING_DECODER.decode(parts.get("waiting", encode([])))
         self._server = ModelServer(config.model)
         if "replica" in parts:
-            self._replica = _REPLICA_DECODER.decode(parts["replica"])
+            self._replica = decode_replica(parts)
             self._server.state = decode_tensors(parts["server"])
         self._saved_server_state = self._server.state
         member.has_replica = self._can_take_over()
@@ -250,9 +255,9 @@ class OrbitRole:
         if has_replica_changed:
             parts["waiting"] = encode(self._waiting)
         if self._replica is not None:
-            names += ["replica", "server", "sum"]
+            names += ["server", "sum", *list_replica_parts(self._replica)]
             if has_replica_changed:
-                parts["replica"] = encode(self._replica)
+                parts |= encode_replica(self._replica)
             if self._server.state is not self._saved_server_state:
                 parts["server"] = encode_tensors(self._server.state)
         self._saved_server_state = self._server.state
@@ -465,7 +470,7 @@ class OrbitRole:
         """Append the entries and repeat their step. Return whether the replica is still usable."""
         for _, entry in bundle.entries:
             plan = get_open_plan(replica) if replica.has_open_plan else None
-            record = append_entry(replica, decompress_entry(entry))
+            record = append_compressed_entry(replica, entry)
             if plan is not None and isinstance(record, Commit) and record.round is not None:
                 if not (yield from self._debit_step(plan)):
                     return False
