@@ -22,10 +22,12 @@ and third row. The study of the lease rules had foreseen neither.
 | `roles` | 3 satellites, 2 rounds, 2 bundles, a fault and a rescuer | 1,290,519 states |
 | `roles` | 3 satellites, 1 round, 4 bundles | 126,044 states |
 | `roles` | 5 satellites, 2 standbys, 8 rounds, 10 bundles, 2 faults, 2 rescuers | 100,000 walks |
+| `roles` | 4 satellites, 2 standbys, 1 round, 4 bundles, no handover | 478,810 states |
 | `supply` | 3 satellites, 2 faults, 2 rescuers | 149,222 states |
 | `chain` | 2 plans | 26,511 states |
 
-The first and third rows were run before one rule was relaxed (a standby whose state is still on its way may resign too). The second row and 20,000 walks were repeated after it.
+The first and third rows were run before one rule was relaxed (a standby whose state is still on its way may resign too). The second row was repeated after it.
+The fourth row and 20,000 further walks were run on the final rules.
 
 Each hole of the study has a clause, and a counterexample without it:
 
@@ -45,6 +47,9 @@ Each hole of the study has a clause, and a counterexample without it:
 
 The model found a twelfth hole, `used_appointment`. A standby takes over and hands over. Its old leader's next routine
 update then makes it a standby again, so one role has become two. A satellite now refuses every appointment from before its last takeover.
+
+Letting the first standby keep the second needs one more clause, `final_resignation`. Without it, the second can resign from the old leader, which recruits another,
+and then follow the first. Random walks never found that trace of 11 steps; the exhaustive search did.
 
 Three results are weaker than they look. `meter` only shows that a budget needs a count over all forks, which the meter already is, so the
 study's hole about budgets is gone. `probation` assumes that the ground knows the longest fork, where the product has a timeout. The counterexamples of
@@ -81,7 +86,12 @@ standbys, and was stopped. Small cohorts still have none.
 
 ### After a takeover
 In a mesh of 120 with three faults an epoch, both standbys took over within 11 s in six cases of one run, because the first one's plan went through the failed leader.
-The new leader also had no standby until its next routine notice. It now plans without its predecessor, dismisses the other standby by bundle, and asks for a notice every 10 s until it may recruit.
+The new leader also had no standby until its next routine notice. It now plans without its predecessor, tells the other standby by bundle, and asks for a notice every 10 s until it may recruit.
+At 600 satellites, the new leader was still struck within those 15 to 25 s in several runs, and each time cost 60 to 105 s. It therefore keeps the other standby.
+
+### An isolated leader needs two reviews
+In `water_only` with random faults, a leader restarted with 123 stale suspects, and at once returned the lease. The ground then led a round of its own while it probed, and
+the next lease came 750 s later. An outage now restarts the review, two reviews must agree, and the probing ground starts no round.
 
 ## Bugs on the way
 - A dead link delayed a bundle's *predicted* arrival by 120 s, although parcels never wait for a prediction. The leader thought its reports were in flight, and sent none.

@@ -52,17 +52,30 @@ def run_with_a_new_standby(job, patch, faults):
 
 def test_standby_that_takes_over_recruits_only_once_the_ground_has_committed_it(job):
     faults = [build_fault("partition", (4, 5), 5, 70), build_fault("crash", (0,), 15, 9000)]
-    schedules = list_schedules(run_job(job, faults, standbys=(1, 2)), 1)
-    assert 70 < min(item.start_s for item in schedules if item.standbys) < 120
-    assert schedules[0].start_s < 30
+    planner = ScriptedPlanner(job.planner, standbys=(1, 2, 3))
+    cluster = build_cluster(job, faults, planner)
+    while cluster.run_step():
+        pass
+    schedules = list_schedules(cluster, 1)
+    assert (schedules[0].start_s < 30, schedules[0].standbys) == (True, (2,))
+    assert 70 < min(item.start_s for item in schedules if item.standbys == (2, 3)) < 120
 
 
-def test_standby_that_takes_over_plans_without_its_leader_and_soon_has_a_standby(job):
+def test_second_standby_takes_over_from_the_first_without_the_ground(job):
+    faults = [NO_GROUND, build_fault("crash", (0,), 15, 9000), build_fault("crash", (1,), 45, 9000)]
+    cluster = run_job(job, faults, standbys=(1, 2))
+    assert list_successions(cluster) == [(0, "lease"), (1, "takeover"), (2, "takeover")]
+    assert get_violation_codes(cluster) == set()
+
+
+def test_standby_that_takes_over_plans_without_its_leader_and_soon_recruits(job):
     schedules = list_schedules(
-        run_job(job, [build_fault("crash", (0,), 115, 9000)], standbys=(1, 2)), 1
+        run_job(job, [build_fault("crash", (0,), 115, 9000)], standbys=(1, 2, 3)), 1
     )
     assert 0 not in schedules[0].training["satellite"]
-    assert next(item.start_s for item in schedules if item.standbys) < schedules[0].start_s + 25
+    assert (
+        next(item.start_s for item in schedules if 3 in item.standbys) < schedules[0].start_s + 25
+    )
 
 
 def test_second_standby_is_dismissed_although_no_plan_reaches_it(job, monkeypatch):

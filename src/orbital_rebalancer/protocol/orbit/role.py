@@ -52,6 +52,7 @@ from orbital_rebalancer.protocol.orbit.replica import (
     get_open_plan,
     list_replica_parts,
 )
+from orbital_rebalancer.protocol.orbit.standby_roles import Appointment
 from orbital_rebalancer.protocol.orbit.tenure import Tenure
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -91,8 +92,8 @@ class RoleState(msgspec.Struct):
     """It waits for its model."""
     used_grant: tuple[int, int] = (0, 0)
     """(lease, rescue_count) of the last Grant with which it has led."""
-    takeover_epoch: int = -1
-    """The value of epoch at its last takeover. That has used up every earlier appointment."""
+    used_appointment: int = -1
+    """It has taken over or resigned under every appointment up to this epoch."""
     later_standbys: dict[int, int] = {}
     """Of the last Replication."""
 
@@ -304,14 +305,19 @@ class OrbitRole:
             self._drop_replica()
 
     def _take_over(self, replica: Replica) -> Effects[None]:
-        """Dismiss the later standbys at once, since the first plan may not reach them in time."""
+        """The later standbys stay appointed, but drop their state until they get this fork's.
+
+        They are told so at once, since the first plan may not reach them in time.
+        """
         state, courier = self._state, self._courier
         leader = get_open_plan(replica).schedule.leader if replica.has_open_plan else None
         predecessors = () if leader is None else (leader,)
         state.tenure = Tenure(due_s=courier.time_s, cause="takeover", predecessors=predecessors)
-        state.takeover_epoch = state.epoch
+        state.used_appointment = state.epoch
+        epoch = max(state.epoch, self._member.account.epoch if self._member.account else 0)
         for standby, appointment in state.later_standbys.items():
-            epoch = max(state.epoch, self._member.account.epoch if self._member.account else 0)
+            state.tenure.roles.appointed[standby] = Appointment(appointment, epoch)
+            state.tenure.standbys[standby] = b"", math.inf
             dismissal = Replication(
                 lease=replica.notice.lease, epoch=epoch, appointment=appointment
             )
@@ -437,10 +443,11 @@ class OrbitRole:
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
         state, courier = self._state, self._courier
         is_overtaken = (bundle.epoch, bundle.takeover_s) < (state.epoch, state.takeover_s)
-        is_used = bundle.appointment <= state.takeover_epoch
+        is_used = bundle.appointment <= state.used_appointment
         if (is_overtaken or is_used) and bundle.downlink is None:
             return  # a dismissal is the last of its epoch
         if bundle.leader is not None:
+            state.used_appointment = bundle.appointment  # a standby that has taken over may name it
             answer = Resignation(
                 lease=bundle.lease, standby=courier.node, appointment=bundle.appointment
             )
