@@ -1,6 +1,6 @@
 # The predictor's form
 
-[The present formula](#the-present-formula) is at the end. The rest was measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
+[The present formula](#the-present-formula) is at the end, and [predictor-refit.md](predictor-refit.md) has its latest terms and errors. The rest was measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
 [predictor-per-algorithm.md](predictor-per-algorithm.md).
 
 ## Problem

@@ -39,6 +39,9 @@ FAMILIES = {
     ),
     "deep": Family(range(305_000, 305_016), EUROSAT, ("conv_net",), ONE_GRADIENT, KINDS, 3000, 0.5),
     "resnet": Family(range(308_000, 308_002), EUROSAT, (RESNET_MODEL,), SHAMPOO, ("plain",), 3000),
+    "ground_track": Family(
+        range(310_000, 310_030), EUROSAT, PATCH_CNN, ("shampoo", "kfac"), ("ground_track",), 8000
+    ),
     "crops": Family(range(309_000, 309_036), EUROSAT, PATCH_CNN, SHAMPOO, KINDS, 2000, 1.0),
 }
 TYPICAL_TARGETS = {
@@ -104,7 +107,9 @@ class Collector:
         while trial.round_count < _limit_rounds(design):
             for _ in range(max(int(EVALUATION_SHARE * trial.round_count), 1)):
                 result = trial.run_round(recipe, *next(rounds))
-            trial.record_accuracy(accuracy := float(result.recalls.mean()))
+            accuracy = float(result.recalls.mean())
+            if not design.track_exponent:  # A run that keeps to its forecast releases no stage.
+                trial.record_accuracy(accuracy)
             row["rounds"].append(trial.round_count)
             row["accuracies"].append(round(accuracy, 3))
         if design.has_crops:
@@ -119,7 +124,8 @@ def read_trials(path: Path) -> list[dict]:
 
 def _limit_rounds(design: Design) -> float:
     """Every sixth trial is longer, for the targets near a model's ceiling."""
-    training = MAX_TRAINING * TRAINING_RATIOS.get(design.model, 1 + (design.seed % 6 == 0))
+    is_long = design.seed % 6 == 0 or design.track_exponent > 0
+    training = MAX_TRAINING * TRAINING_RATIOS.get(design.model, 1 + is_long)
     if not sends_one_gradient(design.algorithm):
         return training
     return min(training * (1 + CRITICAL_SAMPLE_COUNT / design.round_sample_count), MAX_ROUND_COUNT)

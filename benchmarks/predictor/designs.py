@@ -27,6 +27,8 @@ SKEWS = (
 )
 COHORT_SAMPLE_COUNT = 5000
 """Samples for which the same classes are absent."""
+TRACK_SHARES = (0.02, 0.06, 0.1, 0.0003, 0.0003, 0.05, 0.007, 0.0006, 0.003, 0.76)
+"""Of EuroSAT's classes under the ground tracks of sun-synchronous orbits."""
 FLEET_SIZE = 200
 REGION_COUNT = 24
 MIN_COHORT_CLASS_SHARE = 0.75
@@ -53,6 +55,8 @@ class Design(NamedTuple):
     """Each class keeps a log-uniform share of its tiles, between 1 / class_ratio and 1."""
     rare_class_ratio: float = 1.0
     """The same, but drawn for each tile, so that many satellites have none of a rare class."""
+    track_exponent: float = 0.0
+    """If not 0, the class shares are this power of TRACK_SHARES."""
     cohort_size: int = 0
     """If not 0, only that many satellites train in a round."""
     dwell_round_count: int = 1
@@ -121,6 +125,11 @@ def draw_design(seed: int, family: Family) -> Design:
     )
     if kind == "rare_classes":
         cohort = cohort._replace(skew=SKEWS[0], rare_class_ratio=draw_count(30, 1000))
+    if kind == "ground_track":
+        exponent, dwell_round_count = round(rng.uniform(0.75, 1.05), 2), draw_count(1, 20)
+        cohort = cohort._replace(
+            skew=SKEWS[0], track_exponent=exponent, dwell_round_count=dwell_round_count
+        )
     while _measure_class_share(cohort) < MIN_COHORT_CLASS_SHARE and size < FLEET_SIZE / 4:
         size += size // 2
         cohort = cohort._replace(cohort_size=size, sample_total=max(batch_size // size, 2))
@@ -134,6 +143,7 @@ def draw_design(seed: int, family: Family) -> Design:
         ),
         "cohort": cohort,
         "rare_classes": cohort,
+        "ground_track": cohort,
         "regions": iid._replace(
             satellite_count=region_count,
             sample_total=max(batch_size // region_count, 4),
@@ -180,6 +190,9 @@ def build_held_counts(design: Design) -> np.ndarray:
     counts[: int(design.water_share * len(counts))] = water_counts
     rng = np.random.default_rng(design.seed)
     exponents = rng.random(len(class_names))
+    if design.track_exponent:
+        shares = np.array(TRACK_SHARES) ** design.track_exponent
+        return rng.multinomial(design.tile_count, shares / shares.sum(), len(counts))
     counts = np.ceil(counts / design.class_ratio**exponents).astype(np.int64)
     return raise_to_floor(
         rng.binomial(counts, design.rare_class_ratio**-exponents), design.floor_count

@@ -50,6 +50,7 @@ SHARED_PRIORS = {
     "batch": {"1": (6, 1), "classes": (0, 0.5), "tied": (0, 0.3)} | JOB_TERMS,
     "batch_power": {"1": (1, 0.3)},
     "imbalance": {"1": (0, 0.3)},
+    "rarity": {"1": (0, 1), "narrow": (0, 0.5)},
     "absence": {"1": (-2, 0.5)},
     "reuse": {"1": (-1, 1), "classes": (0, 0.3), "tied": (0, 0.3)} | JOB_TERMS,
     "serial": {"1": (-2, 1)},
@@ -257,6 +258,8 @@ def _needs_pilot(design: Design) -> bool:
 def _describe_trainers(design: Design) -> str:
     if design.region_count:
         return "few regions"
+    if design.track_exponent:
+        return "changing, on ground tracks"
     if design.rare_class_ratio > 1:
         return "changing, with rare classes"
     return "changing" if design.cohort_size else "fixed"

@@ -131,7 +131,9 @@ class Planner:
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
         state = restore_state(snapshot, predictor, target := get_effective_target(self._training))
-        select_stage(snapshot, state, self.strategy.stages, target, self.profile.calibration)
+        select_stage(
+            snapshot, state, self.strategy.stages, target, self.profile.calibration, predictor
+        )
         return state
 
     def build_initial_snapshot(self) -> PlannerInput:

@@ -8,6 +8,7 @@ import numpy as np
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.prediction.calibration import Calibration
+from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -21,6 +22,8 @@ A leader that is out of the ground's reach could otherwise stall until the next 
 """
 EXPECTED_UNEVALUATED_PROGRESS = 0.15
 """The same from the progress at which the pilot released the stage. A forecast thus does too."""
+MIN_SCARCITY_SLOWDOWN = 1.5
+"""Of the predicted rounds over those of equally large rounds on unlimited, balanced tiles."""
 
 
 def select_stage(
@@ -29,6 +32,7 @@ def select_stage(
     stages: Sequence[Stage],
     target_accuracy: float,
     calibration: Calibration | None = None,
+    predictor: Predictor | None = None,
 ) -> None:
     """Start a new job in the first of stages, or release the present one if that is due.
 
@@ -43,9 +47,24 @@ def select_stage(
         is_expected = progress.progress >= releases.get(current.stage.name, math.inf)
         limit = EXPECTED_UNEVALUATED_PROGRESS if is_expected else MAX_UNEVALUATED_PROGRESS
         is_overdue = progress.progress - evaluated_progress > limit
-        if is_overdue or current.is_exhausted(target_accuracy):
+        is_exhausted = current.is_exhausted(target_accuracy)
+        if is_exhausted and predictor and _is_slowed_by_tiles(snapshot, state, predictor):
+            is_exhausted = current.is_exhausted(target_accuracy, ignores_accuracy=not is_expected)
+        if is_overdue or is_exhausted:
             state.stage_progress = current.start_stage(stages[stages.index(current.stage) + 1])
             state.stage_start_progress = progress.progress
+
+
+def _is_slowed_by_tiles(snapshot: PlannerInput, state: PlannerState, predictor: Predictor) -> bool:
+    """Return whether scarce tiles explain a flat accuracy. A larger model would not raise it."""
+    stage, progress = state.stage_progress, state.progress
+    if progress.progress + state.remaining_progress > MAX_UNEVALUATED_PROGRESS:
+        return False
+    weight = min(stage.training / stage.round_count, 0.99)
+    class_count = snapshot.held_counts.shape[1]
+    samples = np.full((1, class_count), CRITICAL_SAMPLE_COUNT * weight / (1 - weight) / class_count)
+    ideal_progress = progress.round_count / predictor.predict_rounds(samples)
+    return ideal_progress > MIN_SCARCITY_SLOWDOWN * progress.progress
 
 
 def record_stage_rounds(

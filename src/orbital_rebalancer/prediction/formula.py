@@ -25,6 +25,8 @@ MIN_GAP = 0.02
 REFERENCE_STEP_COUNT = 16
 SHARE_FLOOR = 0.1
 """Of a balanced class share. It is the inverse of the largest loss weight of a rare class."""
+RARE_SHARE = 0.02
+"""Of a balanced class share. No loss weight makes up for a class that is rarer than this."""
 PAIR_FLOOR = 0.03
 """Coverage of a pair of classes that no satellite samples together."""
 MAX_PARTNER_COUNT = 32
@@ -57,6 +59,8 @@ class Summary(NamedTuple):
     """1 / effective number of satellites."""
     region_noise: Value = 0.0
     """The variance from regions that change between rounds, as an inverse sample count."""
+    rarity: Value = 0.0
+    """About the share of the classes that are sampled, but below RARE_SHARE."""
 
 
 def summarize_round(
@@ -88,7 +92,8 @@ def summarize_round(
         if has_recall_target:
             scarcity = max(scarcity, class_count * scarcities.max() / WORST_ERROR_RATIO)
     imbalance = np.log(max(variance / (present_share * class_count), 1))
-    summary = Summary(total, imbalance, 1 - present_share, scarcity / class_count)
+    rarity = (presence / (1 + shares / RARE_SHARE) ** 2).mean()
+    summary = Summary(total, imbalance, 1 - present_share, scarcity / class_count, rarity=rarity)
     if step_sample_count == np.inf:
         return summary
     totals = np.einsum("nc->n", sample_counts)
@@ -131,6 +136,7 @@ def compute_rounds(summary: Summary, constants: Constants, overrun: Value = 1.0)
     drift += np.log1p(exp(constants["concentration"]) * summary.concentration)
     log_scale = constants["level"] + constants["level_power"] * log_difficulty
     log_scale += constants["level_gap"] * log_gap_ratio
+    log_scale += np.log1p(exp(constants["rarity"] + log_gap_ratio) * summary.rarity)
     # A round teaches only the pairs of classes that it has.
     log_scale -= 2 * np.log1p(_TINY - summary.absent_share)
     rounds: Value = MIN_ROUNDS + work * exp(log_scale + drift)

@@ -94,7 +94,7 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
         slope = (product - u * accuracy + prior) / (square - u * u + prior_variance)
         return (target_accuracy - accuracy) / slope if slope > 0 else math.inf
 
-    def is_exhausted(self, target_accuracy: float) -> bool:
+    def is_exhausted(self, target_accuracy: float, ignores_accuracy: bool = False) -> bool:
         """Return whether the next stage should reach target_accuracy sooner."""
         if self.stage is Stage.HEAD:
             return self.round_count > 0
@@ -105,7 +105,7 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
         if max_training := MAX_CROP_TRAINING.get(self.stage):
             return self.training >= max_training * min(saving / FULL_CROP_SAVING, 1)
         min_training = max(MIN_TRAINING, MIN_TRAINING_RATIO * self.start_training)
-        if self.evaluated_training - self.start_training < min_training:
+        if ignores_accuracy or self.evaluated_training - self.start_training < min_training:
             return False
         distance = self.compute_log_distance(target_accuracy)
         # A job that goes on above its target accuracy is waiting for target_class_recall.
