@@ -8,7 +8,6 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from scipy.optimize import least_squares
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.prediction.formula import Summary, compute_rounds
@@ -79,6 +78,8 @@ def fit_effects(
         changes = {name: compute_deviances(scores, name) - deviances for name in set(names)}
         derivatives = np.transpose([changes[name][: len(starts)] for name in names]) / _STEP
         return np.concatenate([derivatives * slopes, np.eye(len(effects))])
+
+    from scipy.optimize import least_squares  # slow to import, and most runs fit nothing
 
     # The robust loss is flat far from the data, so a nearly normal fit comes first.
     scores = np.zeros(len(effects))
