@@ -45,7 +45,7 @@ class GroundLog:
         self._resolver = ChainResolver()
         self.committed = CommittedState.from_genesis(config.genesis)
         self.stopping = StoppingRule(config.scenario, self.committed, config.has_disk_faults)
-        self.server = VersionStore(config.model, config.evaluate)
+        self.server = VersionStore(config.model, config.evaluate, config.start_evaluation)
         self.journal = ServiceJournal()
         budget_wh = config.scenario.training.energy_budget_wh
         self.meter = None if budget_wh is None else EnergyMeter(config.energy, budget_wh)

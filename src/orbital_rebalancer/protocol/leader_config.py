@@ -12,6 +12,9 @@ from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.scenario.schema import Scenario
 
+PendingRecalls = Callable[[], FloatArray]
+"""Awaits the result of an evaluation."""
+
 
 @dataclass(frozen=True)
 class LeaderConfig:
@@ -40,3 +43,5 @@ class LeaderConfig:
     """Whether a scheduled or random fault can destroy tiles. It only decides when the job ends."""
     get_link_factors: Callable[[int, int], FactorProfile | None] = lambda *_: None
     """Of the true rate between two nodes. Only the time service reads them, to time the parcels."""
+    start_evaluation: Callable[[Float32Array], PendingRecalls] | None = None
+    """Like evaluate, in other processes. The version's files are written meanwhile."""

@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import msgspec
@@ -12,6 +11,7 @@ from xxhash import xxh3_128_digest
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, StoreTensors
+from orbital_rebalancer.protocol.leader_config import PendingRecalls
 from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
 from orbital_rebalancer.records.arrays import CONTRIBUTION
 from orbital_rebalancer.records.history import StateStored
@@ -47,9 +47,15 @@ MAX_CACHED_EVALUATION_COUNT = 256
 class VersionStore(ModelServer):
     """Replaying the log reads no tensor. recover_state then loads the newest state alone."""
 
-    def __init__(self, config: ModelConfig, evaluate: Callable[[Float32Array], FloatArray]) -> None:
+    def __init__(
+        self,
+        config: ModelConfig,
+        evaluate: Callable[[Float32Array], FloatArray],
+        start_evaluation: Callable[[Float32Array], PendingRecalls] | None = None,
+    ) -> None:
+        """See LeaderConfig for both functions."""
         super().__init__(config)
-        self._evaluate = evaluate
+        self._evaluate, self._start_evaluation = evaluate, start_evaluation
         self._recalls: dict[bytes, FloatArray] = {}
         """By the hash of the evaluated parameters, oldest first."""
         self._model_lock = threading.Lock()
@@ -124,22 +130,25 @@ class VersionStore(ModelServer):
                 del self._recalls[next(iter(self._recalls))]
             self._recalls[xxh3_128_digest(parameters.data)] = self._evaluate(parameters)
 
-    def _compute_recalls(self) -> FloatArray:
+    def _start_recalls(self) -> PendingRecalls:
         parameters = expand_published_parameters(self._layout, self.state)
         with self._model_lock:
             recalls = self._recalls.pop(xxh3_128_digest(parameters.data), None)
-            return self._evaluate(parameters) if recalls is None else recalls
+            if recalls is None and self._start_evaluation is not None:
+                return self._start_evaluation(parameters)
+            recalls = self._evaluate(parameters) if recalls is None else recalls
+        return lambda: recalls
 
     def _evaluate_version(
         self, outcome: RoundOutcome, update_file: dict[str, bytes]
     ) -> Effects[ModelVersion]:
-        version = len(self._versions)
-        with ThreadPoolExecutor(1) as executor:  # a large model is evaluated in other processes
-            state_file = executor.submit(self._encode_state, version)
-            recalls = self._compute_recalls()
+        version, await_recalls = len(self._versions), self._start_recalls()
+        files = yield from self._store_version(version, update_file)
+        with self._model_lock:
+            recalls = await_recalls()
         return ModelVersion(
             version=version,
-            files=(yield from self._store_version(version, update_file, state_file.result())),
+            files=files,
             recalls=recalls,
             accuracy=compute_balanced_accuracy(recalls),
             **msgspec.structs.asdict(outcome),
@@ -182,27 +191,19 @@ class VersionStore(ModelServer):
         update_sum = convert_tensors_to_update(decode_tensors(data))
         return apply_update(self._layout, previous, self._last_recipe, update_sum).state
 
-    def _encode_state(self, version: int) -> dict[str, bytes]:
-        state = encode_tensors(self.state)
-        return {build_file_name(version, "state", state): state}
-
-    def _encode_version(
-        self, version: int, state_file: dict[str, bytes] | None = None
-    ) -> dict[str, bytes]:
+    def _encode_version(self, version: int) -> dict[str, bytes]:
         logged_name = self._versions[version].model if version < len(self._versions) else None
         parameters = expand_published_parameters(self._layout, self.state)
         with self._model_lock:
             model = self._config.export(parameters, logged_name)
-        model_file = {build_file_name(version, "model", model): model}
-        return model_file | (state_file or self._encode_state(version))
+        state = encode_tensors(self.state)
+        return {
+            build_file_name(version, "model", model): model,
+            build_file_name(version, "state", state): state,
+        }
 
-    def _store_version(
-        self,
-        version: int,
-        update_file: dict[str, bytes],
-        state_file: dict[str, bytes] | None = None,
-    ) -> Effects[TensorFiles]:
-        files = self._encode_version(version, state_file)
+    def _store_version(self, version: int, update_file: dict[str, bytes]) -> Effects[TensorFiles]:
+        files = self._encode_version(version)
         model_name, state_name = files
         yield Record(StateStored(state_name, compute_state_digest(self.state)))
         yield StoreTensors(files | update_file, self._list_retained_files())

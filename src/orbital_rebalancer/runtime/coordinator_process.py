@@ -70,8 +70,10 @@ class CoordinatorProcess:
         endpoint = topology.satellite_count + slot
         self._waits = WaitTracker(host.counters, endpoint, settings.stall_timeout_s)
         self._config = host.job.build_leader_config(slot)
-        if host.workers is not None:
-            self._config = replace(self._config, evaluate=host.workers.evaluate)
+        if (workers := host.workers) is not None:
+            self._config = replace(
+                self._config, evaluate=workers.evaluate, start_evaluation=workers.start_evaluation
+            )
         stored_log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
         self._log = add_mirror(stored_log, host.job.scenario, host.deployment, host.directory)
         self._history = HistoryWriter(host.history_path)

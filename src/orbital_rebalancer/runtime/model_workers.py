@@ -167,6 +167,10 @@ class ModelWorkers:
 
     def evaluate(self, parameters: Float32Array) -> FloatArray:
         """Return the result of Trainer.evaluate on the validation tiles."""
+        return self.start_evaluation(parameters)()
+
+    def start_evaluation(self, parameters: Float32Array) -> Callable[[], FloatArray]:
+        """Send the requests of evaluate, and return a function that awaits its result."""
         tiles, labels = self._validation.tiles, self._validation.labels
         size = EVALUATION_CHUNK_SIZE * -(-len(tiles) // (EVALUATION_CHUNK_SIZE * self.worker_count))
         starts = range(0, len(tiles), size)
@@ -175,13 +179,17 @@ class ModelWorkers:
             [_PredictionRequest(start, start + size) for start in starts],
             parameters.nbytes // SEND_BUFFER_BYTES,
         )
-        predictions = [
-            self._predict_classes(parameters, start, start + size)
-            if (message := await_reply()) is None
-            else np.frombuffer(message[1], np.int64)
-            for start, await_reply in zip(starts, replies, strict=True)
-        ]
-        return self._trainer.compute_recalls(np.concatenate(predictions), labels)
+
+        def await_recalls() -> FloatArray:
+            predictions = [
+                self._predict_classes(parameters, start, start + size)
+                if (message := await_reply()) is None
+                else np.frombuffer(message[1], np.int64)
+                for start, await_reply in zip(starts, replies, strict=True)
+            ]
+            return self._trainer.compute_recalls(np.concatenate(predictions), labels)
+
+        return await_recalls
 
     def _predict_classes(self, parameters: Float32Array, start: int, stop: int) -> IntArray:
         logits = self._trainer.predict_logits(parameters, self._validation.tiles[start:stop])
