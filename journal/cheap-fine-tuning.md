@@ -38,3 +38,35 @@ round has whatever the planner gives it. Cells are the validation accuracy of Re
 
 A fixed factor gives logits of over 100 if the samples are fewer than the features. The solution is therefore scaled to a mean logit of 2,
 and the ridge is 0.5.
+
+## Measurements
+
+**No run has reached 0.95 yet, so the gain in time to that target is not measured.** A full-size run needs about 60 s of CPU time
+a round with both methods, and 145 s without (0.10 and 0.24 s for each satellite's update). The runs below were stopped early, and `check` did
+not run on them. `benchmarks/fine_tuning.toml` and its variant `whole` are the pair to measure.
+
+The nominal costs of a round on that fleet follow from the charges.
+
+| Stage | A sample (s) | Broadcast (Mbit) | Update (Mbit) | The leader's step (s) |
+|---|---|---|---|---|
+| `head` | 3.4 | Only its header | 19.5 | 0.005 |
+| `tied_update` | 7.2 | 27 | 44 | 0.14 |
+| `whole` | 10 | 201 | 339 | 1.16 |
+
+The 24 satellites have the same total speed as the 600, and draw 25 samples each, so a round has 600 samples too. Cells are the
+validation accuracy of a version, and the mission time of the next round's end, by which the ground had reported it.
+
+| Satellites, seed | Methods | Version 1 | 3 | 6 | 7 | 11 | 13 | A round (s) |
+|---|---|---|---|---|---|---|---|---|
+| 600, 1 | Both | 0.838, 16 s | 0.879, 32 s | 0.911, 55 s | 0.929, 63 s | 0.940, 93 s | 0.943, 109 s | 7.7 |
+| 24, 200 | Both | 0.834, 13 s | 0.877, 28 s | 0.904, 51 s | 0.915, 58 s | 0.932, 89 s | | 7.6 |
+| 24, 200 | Neither | 0.350, 25 s | 0.807, 49 s | 0.888, 84 s | 0.894, 96 s | | | 11.8 |
+| 24, 201 | Neither | 0.454, 25 s | 0.783, 49 s | 0.894, 84 s | 0.895, 96 s | | | 11.8 |
+
+A round is 1.55 times shorter. On seed 200, 0.89 is passed after 43 s instead of 96 s. The head's lead of two or three rounds counts for
+less at a higher target, so 1.8x at 0.95 needs 14% fewer rounds than the baseline. The study had 17 against 23. Neither method has had a real run by itself.
+
+## A bug that only a resumed run showed
+
+The stage's layout first computed the kernels' norms from the weights. A resumed run reads the planner's layout from `profile.json`, which has no
+weights, and crashed. The restarts of the in-process tests keep their objects, and all passed. The norms are now a field of the layout.
