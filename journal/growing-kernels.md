@@ -108,6 +108,44 @@ Crops also helped `patch_cnn` elsewhere: 1.18x at 0.905, 1.68x at 0.80, 1.20x on
 in one of three trials on UC Merced. Its padding makes a crop's features differ from those of the tile. Only models without padding are therefore cropped.
 Padded models on large tiles are untested, and might gain.
 
+A ResNet with four residual blocks and frozen BatchNorm, on which nothing was tuned, reached 0.88 on EuroSAT in 368 s instead of 1,084 s. That is seed 2 alone.
+It stayed tied, and needed 146 rounds instead of 84.
+
+## Real runs
+
+These are the nine scenarios at full size, under `planned`, on seed 200 at commit 5d75f62c. Each passed `check`. The [baseline](corrected-baseline.md) is the same seed at 329698bb, so the ratio
+includes every change between them, such as the new planner. **One seed says little**, least of all in the last three rows.
+
+| Scenario | Baseline (s) | Now (s) | Ratio | Wh: baseline; now | Test accuracy | Arithmetic (s) | Links (s) | Waits and delivery (s) |
+|---|---|---|---|---|---|---|---|---|
+| `ocean` | 895 | 244 | 3.66 | 3,630; 1,055 | 0.877 | 196 | 39 | 9 |
+| `low_energy` | 1,083 | 254 | 4.26 | 3,716; 1,083 | 0.869 | 197 | 43 | 14 |
+| `water_only` | 976 | 236 | 4.14 | 4,300; 1,360 | 0.875 | 184 | 42 | 10 |
+| `mixed_incomes` | 3,879 | 2,561 | 1.51 | 4,087; 1,241 | 0.875 | 206 | 89 | 2,267 |
+| `fast` | 113 | 67 | 1.69 | 742; 439 | 0.882 | 24 | 33 | 10 |
+| `deep` | 214 | 58 | 3.68 | 1,382; 264 | 0.896 | 24 | 31 | 4 |
+| `sparse` | 1,097 | 221 | 4.97 | 257; 34 | 0.851 | 139 | 37 | 44 |
+| `pairwise` | 5,863 | 2,179 | 2.69 | 156; 77 | 0.839 | 1,358 | 270 | 551 |
+| `rings` | 2,605 | 2,560 | 1.02 | 663; 590 | 0.862 | 851 | 552 | 1,157 |
+
+The geometric mean is 2.72. What limits each scenario now:
+
+- `ocean`, `low_energy` and `water_only` are still four fifths arithmetic.
+- `mixed_incomes` idled its rich satellites. [That was fixed](training-while-others-charge.md) after these runs.
+- `fast` and `deep` spend half of their time on links, at 0.6 s and 0.3 s a round. Overlapping the links with the arithmetic is what remains.
+- `rings` stayed near 0.79 from 1,700 s to 2,400 s, in the tied and in the whole model. Its tiles are the limit.
+- `pairwise` depends on its passes. In a run of seed 1, outdated checkpoints filled the first pass of 190 s, and the job ended at the next one. That is not fixed.
+
+The same code with and without stages gave these times, each on one seed:
+
+| Scenarios | Without stages, over with them |
+|---|---|
+| `lab.toml`: `ocean`, `slow_uplink`, `low_energy`, `sparse`, `one_station` | 1.51, 1.39, 1.70, 1.75, 1.55 |
+| 14 random scenarios with `patch_cnn` | 2.20 as a geometric mean, and 1.03 to 4.74 |
+
+Three further random scenarios exceeded 70 s of wall-clock time, one with stages and two without, and give no ratio.
+The harder targets, Fashion-MNIST and UC Merced have only link-free trials.
+
 ## What the figures do not show
 
 - On EuroSAT both reference models end with tied kernels. A user could gain as much by choosing a smaller model.
