@@ -15,7 +15,9 @@ from orbit_support import (
 )
 from protocol.orbit.test_failed_leaders import list_parcels, list_successions
 
+from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.planning.leadership import build_idle_schedule
+from orbital_rebalancer.protocol.orbit.calls import SaveParts
 from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
 from orbital_rebalancer.records.log import Commit, Plan
 
@@ -134,6 +136,19 @@ def test_outranked_leader_resumes_when_its_rival_fails(job):
     assert not any(75 < start_s < 95 for start_s in starts_s)
     assert starts_s[-1] > 130
     assert get_violation_codes(cluster) == set()
+
+
+def test_leader_that_returns_before_the_takeover_lets_it_happen(job, monkeypatch):
+    """The plan of 17.2 s has postponed the takeover, but the leader has not saved that."""
+
+    @wrap_function(monkeypatch, FaultGate, "admit_effect")
+    def refuse_saves(original, gate, effect):
+        is_lost = isinstance(effect, SaveParts) and 17.2 < effect.time_s < 21
+        return not is_lost and original(gate, effect)
+
+    cluster = run_job(job, [NO_GROUND], standbys=(1, 2))
+    assert list_successions(cluster) == [(0, "lease"), (1, "takeover")]
+    assert list_schedules(cluster, 1)[0].start_s < 30
 
 
 def test_leader_that_returns_after_its_standby_has_failed_too_leads_again(job):

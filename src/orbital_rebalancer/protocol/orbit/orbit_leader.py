@@ -130,6 +130,7 @@ class OrbitLeader:
             return True
         if tenure.conceded_epoch is not None:
             tenure.conceded_epoch = None
+            yield from self._outbox.dismiss_standbys(replica.state.epoch)
             return True  # saved first, since its own plan changes account.epoch
         is_own = (
             plan is not None and tenure.cause is None and plan.previous_hash == replica.head_hash
@@ -182,8 +183,11 @@ class OrbitLeader:
         """Plan nothing while the plans of another fork arrive.
 
         The state stays, since that leader may fail, or the ground may commit this fork first.
+        After an outage the standbys stay too, since one of them may be about to take over.
         """
         tenure = self._tenure
+        if tenure.verdict is not None:
+            yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
         if tenure.conceded_epoch is None:
             tenure.concession_count += tenure.verdict is not None
             tenure.downlink.next_heartbeat = None  # the ground's answer may decide
@@ -191,7 +195,6 @@ class OrbitLeader:
         timeout_s = factor * (RIVAL_TIMEOUT_S + tenure.epoch_s)
         tenure.due_s = max(self._time_s, account.time_s) + timeout_s
         tenure.verdict, tenure.conceded_epoch, tenure.takeover_s = None, account.epoch, math.inf
-        yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
         yield from self._outbox.renew_heartbeat(tenure.due_s)
 
     def _count_interruption(self, plan: Plan) -> Effects[bool]:
