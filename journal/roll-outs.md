@@ -59,14 +59,25 @@ any forecast uncertain, since real jobs also vary by a quarter in their rounds.
 - **Jobs that cannot reach their target.** With predictions of 1e19 rounds, a satellite with two classes beat a pair with four. Candidates that miss the horizon are ranked
   by the progress that they deliver, and below a thousandth of the job by their classes first.
 - **A custom policy can change its demand in every epoch.** Strides halved the energy of a test policy that swaps tiles every 20 s. Such policies get exact epochs for half of the step limit.
+- **Strides skipped the rounds that wait for an overdue class.** With training stages, `sparse` came out about a fifth too early on twelve seeds. A stride now ends when a class becomes
+  overdue, and is half as long in a cohort of under half the fleet, which left about 6%. I also suspected the waits themselves, which took a fifth of one job. But waiting after 20% of the job
+  instead of 5% changed ten real runs by a geometric mean of 0.99, so that rule stays.
+- **A stock was extrapolated to 67 million seconds.** It trains little until its last class arrives, and in `rings` the steps ran out just before that, so the ground was chosen at 13,494 s. Reviews with 32 steps
+  gave up a stock in the same way. Strides now follow the length of the path, reviews have the full limit, and the path's finish bounds an unfinished roll-out. On eight seeds of `rings`, seven
+  roll-outs then ended within 5% of the exact ones, and one was 1.48 times too late.
 
 ## Margins
 | Margin | Before | Now | Reason |
 |---|---|---|---|
-| A lease | 20% | None | It offset the cost model's optimism. With it, a move on the ground could beat a sooner lease without one. |
+| A lease | 20% | 5% | It offset the cost model's optimism. Above the margin for a move, a move on the ground could beat a sooner lease. Without any, ties went to orbit, where rounds are only provisional. |
 | A change in mid-run | 30% | 10% | The roll-out includes the handover, the uplink and the optimizer's restart. |
 | A first move | 5% | 5%, and 1% for each doubling of the energy | That is about the error of a roll-out. |
-| A stock | 10% by the path search | As any move | |
+| A stock | 10% by the path search | 5% of the training time, and 20% for each doubling of the energy | See below. |
+
+The first version treated a stock as any move. In `sparse` with 1,000 tiles a satellite and varied start times, it then chose one on five of ten seeds, for predicted gains
+of 8% to 44%. The real runs took 1.09, 1.75, 1.01, 0.98 and 0.47 times as long as `none`, a geometric mean of 0.98, and spent 1.7 to 5.6 times the energy. I did not trace why
+the gain does not appear. The higher margin rejects all five. It applies only against no move: applied against floors too, it made `pairwise` take floors that were predicted to
+train 1.6 times as long. `plan` can therefore list a stock that is predicted to be sooner and is not chosen.
 
 On 61 random fleets of 12 to 60 satellites, the forecast of `planned` was never later than that of `none`, and up to 10 times sooner. It was at most 1.07 times
 that of `floor:100` or `full`, which the margin for a move explains. These are other fleets than the earlier 61, whose generator was not kept.

@@ -129,7 +129,7 @@ def _print_plan(report: dict[str, Any]) -> None:
 def _print_alternatives(alternatives: Sequence[Any]) -> None:
     print(
         "\nThe planner has scheduled these candidates. The earliest wins, but a move and a lease "
-        "must each gain 5%:"
+        "must each gain 5%, and a move more if it needs much energy:"
     )
     print_table(
         ("leader", "algorithm", "move", "time (s)", "moved tiles", "energy (Wh)", "chosen"),

@@ -101,10 +101,18 @@ class Candidate:
         training_s = min(self.rollout.predict_training_end() - self.start_s, remaining_s)
         remaining_s += self.pace.predict_delay(self.is_in_orbit, training_s)
         cost = math.log(remaining_s) + self.margin + self.overspending_cost
-        if self.proposal.has_move:
-            energy_ratio = self.rollout.sum_transfer_energy() / max(self.training_wh, 1e-12)
-            cost += TUNING.time_tolerance * math.log2(1 + energy_ratio)
-        return cost
+        return cost + self.proposal.has_move * TUNING.time_tolerance * self.energy_doublings
+
+    @cached_property
+    def energy_doublings(self) -> float:
+        """How often the transfers double the energy of the rounds."""
+        return math.log2(1 + self.rollout.sum_transfer_energy() / max(self.training_wh, 1e-12))
+
+    def compute_break_even(self) -> float:
+        """Return the time before which training without this move makes it not worth its cost."""
+        gain = TUNING.min_move_gain
+        gain += self.proposal.path.rules.has_stock * TUNING.stock_tolerance * self.energy_doublings
+        return self.start_s + math.exp(gain) * (self.rollout.predict_training_end() - self.start_s)
 
 
 class Selection:
@@ -297,7 +305,13 @@ class Selection:
             limit_s = math.exp(min(best.cost - candidate.margin, 700)) if best else math.inf
             if candidate.is_priced or not (rollout.steps or self._may_win(candidate, limit_s)):
                 continue
-            rollout.advance(end_s := candidate.start_s + limit_s)
+            end_s = candidate.start_s + limit_s
+            if best and best.proposal.has_move and candidate in self.required:
+                is_rival = (
+                    best.is_in_orbit == candidate.is_in_orbit and best.rollout.progresses[-1] >= 1
+                )
+                end_s = max(end_s, best.compute_break_even()) if is_rival else end_s
+            rollout.advance(end_s)
             candidate.is_priced = rollout.is_complete and (
                 rollout.predict_training_end() <= end_s or end_s > horizon_s
             )
@@ -324,8 +338,11 @@ class Selection:
         """Return False for a first move that speeds up no training under its aggregator."""
         if not candidate.proposal.has_move or self._state.decision.search_s is not None:
             return True
+        horizon_s = self._planner.scenario.training.horizon_s
         return all(
-            item.overspending_cost or _trains_faster(candidate, item)
+            item.overspending_cost
+            or candidate.arrival_s <= horizon_s < item.arrival_s
+            or _trains_faster(candidate, item)
             for item in self.required
             if item.is_priced and item.is_in_orbit == candidate.is_in_orbit
         )
@@ -363,7 +380,7 @@ def _restrict_move(candidate: Candidate) -> Proposal:
 def _trains_faster(move: Candidate, required: Candidate) -> bool:
     """Return whether move gains its margin without luck at a ground pass or in an extrapolation."""
     rollout, unmoved = move.rollout, required.rollout
-    ratio = math.exp(move.margin - required.margin)
+    ratio = math.exp(TUNING.min_move_gain)
     if rollout.progresses[-1] < 1:
         if rollout.error or rollout.end_s >= rollout.planner.scenario.training.horizon_s:
             return True  # Its cost extrapolates nothing.
@@ -371,8 +388,7 @@ def _trains_faster(move: Candidate, required: Candidate) -> bool:
             return True  # It may train little while it grows.
         end_s = min(rollout.end_s, unmoved.end_s)
         return rollout.measure_pace(end_s) > ratio * unmoved.measure_pace(end_s)
-    duration_s = rollout.predict_training_end() - move.start_s
-    return ratio * duration_s <= unmoved.predict_training_end() - move.start_s
+    return move.compute_break_even() <= unmoved.predict_training_end()
 
 
 def _get_estimate(candidate: Candidate) -> float:

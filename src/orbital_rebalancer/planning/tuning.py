@@ -8,6 +8,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
 
     time_tolerance: float = 0.01
     """Share of the mission time that halving the job's energy is worth."""
+    stock_tolerance: float = 0.2
+    """The same for a stock over no move. Heavy traffic gains less than its roll-out predicts."""
     move_tolerance: float = 0.012
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
