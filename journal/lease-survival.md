@@ -93,6 +93,24 @@ At 600 satellites, the new leader was still struck within those 15 to 25 s in se
 In `water_only` with random faults, a leader restarted with 123 stale suspects, and at once returned the lease. The ground then led a round of its own while it probed, and
 the next lease came 750 s later. An outage now restarts the review, two reviews must agree, and the probing ground starts no round.
 
+## Measurements
+These runs were made while the rules and the planner still changed, with one or two seeds for each row. They are not a benchmark of the release.
+The ratio is the time to the target, divided by that of the same seed without faults.
+
+| World and faults | Ratio | Limit | Verdict |
+|---|---|---|---|
+| `sparse`, 5% of contacts fail | 2.03, 0.98 (seeds 200, 201) | 2.8 | Holds in these two runs. |
+| `sparse`, one random fault an epoch | 11.8 (seed 200). Seed 201 was stopped at 6.4, at accuracy 0.69. | 3 | **Misses.** |
+| `rings`, 5% of contacts fail | From 1.1 to over 3.4, on earlier commits | 2.8 | **Not verified.** The slow runs returned to the ground when the planner dropped its stock of tiles. That was changed afterwards. |
+| `rings`, one random fault an epoch | Accuracy 0.14 after 7,000 to 9,000 s, on earlier commits | 3 | **Misses the target.** |
+| `ocean`, the leader is lost | 1.17, and 1.29 if its standbys are lost too (seed 0) | | `check` passes. |
+| `water_only`, three random faults an epoch | 1.90 (seed 200) | 1.7 | **Misses.** |
+
+The scripts `lease_revoked_during_its_uplink` and `model_uplinked_to_failed_satellites` both held, with gaps of 185 s and 1,012 s. They were last run before stages were on.
+
+Of 150 new simulator seeds, three failed with one `IndexError` in `stopping.py`, which has a regression test now. After the fix, 228 more passed:
+100 `orbit`, 40 `budget`, 40 `custody`, 24 `strict` and 24 `world`.
+
 ## Bugs on the way
 - A dead link delayed a bundle's *predicted* arrival by 120 s, although parcels never wait for a prediction. The leader thought its reports were in flight, and sent none.
 - A report after an outage depended on lost ones. The rule that makes it self-contained looked for suspects, and a dead link no longer makes any.

@@ -64,7 +64,11 @@ def test_relay_that_dies_in_mid_stream(start_run, tmp_path, kind):
     )
     shutil.rmtree(directory)
     time_s = 0.4 * hop["start_s"] + 0.6 * hop["end_s"]
-    faults = write_faults(tmp_path / "faults.csv", [f"{time_s},crash,sat{hop['source']},20"])
+    rows = [
+        f"{time_s},crash,sat{hop['source']},20",
+        "9000,wipe_disk,sat4,0",  # without a disk fault, the job ends before the relay reports
+    ]
+    faults = write_faults(tmp_path / "faults.csv", rows)
     assert start_run(settings | faults).wait()["silent_satellites"] == []
     sent = [
         event
