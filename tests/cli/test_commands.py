@@ -20,6 +20,8 @@ from cli_runner import (
 )
 from PIL import Image
 
+from orbital_rebalancer.records.references import REFERENCE_BYTES
+from orbital_rebalancer.runs.estimates import BASE_DISK_BYTES
 from orbital_rebalancer.runs.status import read_progress, read_status
 
 RUN_KEYS = """reached_target mission_time_s wall_time_s round_count trained_sample_count
@@ -163,4 +165,4 @@ def test_init_writes_a_scenario_that_validates(tmp_path):
     run_command("init", "--set", "constellation.planes=5", cwd=tmp_path)
     report = run_json_command("validate", tmp_path / "scenario.toml")
     assert (report["satellite_count"], report["shortfall"]) == (20, None)
-    assert report["estimated_disk_bytes"] > report["tile_count"] * 768
+    assert report["estimated_disk_bytes"] > BASE_DISK_BYTES + report["tile_count"] * REFERENCE_BYTES
