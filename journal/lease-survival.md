@@ -106,7 +106,7 @@ The ratio is the time to the target, divided by that of the same seed without fa
 | `ocean`, the leader is lost | 1.17, and 1.29 if its standbys are lost too (seed 0) | | `check` passes. |
 | `water_only`, three random faults an epoch | 1.90 (seed 200) | 1.7 | **Misses.** |
 
-The scripts `lease_revoked_during_its_uplink` and `model_uplinked_to_failed_satellites` both held, with gaps of 185 s and 1,012 s. They were last run before stages were on.
+The scripts `lease_revoked_during_its_uplink` and `model_uplinked_to_failed_satellites` both exit 0 at a85669a5, with 131 s and 957 s without a version. One uplink takes 800 s.
 
 Of 150 new simulator seeds, three failed with one `IndexError` in `stopping.py`, which has a regression test now. After the fix, 228 more passed:
 100 `orbit`, 40 `budget`, 40 `custody`, 24 `strict` and 24 `world`.
