@@ -46,7 +46,9 @@ def commit_round(layout, files, recipe=RECIPE):
     """Return the files of version 0, and version 1."""
     store = build_store(layout)
     store.add_initial_version(initial := run_effects(store.store_initial_state(), files))
-    update = FixedPointCodec(layout, {}).encode(Update(CHANGE, {}, 1.0), 4, None, None)
+    update = (
+        FixedPointCodec(layout, {}).encode(Update(CHANGE, {}, 1.0), 4, None, None).pack_values()
+    )
     rows = np.zeros(1, CONTRIBUTION)
     rows["sample_count"], rows["checksum"] = 4, compute_checksum(update)
     return initial, run_effects(store.apply_round(recipe, update, rows), files)

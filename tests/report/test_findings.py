@@ -11,8 +11,9 @@ from orbital_rebalancer.report.time_findings import (
     compare_with_forecast,
     explain_forecast_error,
 )
+from orbital_rebalancer.scenario.schema import Scenario
 
-EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
+EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__) | {"scenario": Scenario()})
 SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
 
 
