@@ -26,7 +26,20 @@ behind each link. With 20% of the contacts failing, the job missed its target.
 | A repair window of about 1.1 s | 1,030 s | 0.99x | About 84% |
 
 Seed 1 gave 2.1x with all three, so the last row was luck. With stages, seed 1 gave 1.49x at 20% and 1.12x at 10%.
-docs/benchmarks.md has the measured seeds.
+
+## The result
+
+These are geometric means of the slowdown over seeds 200 to 202, with stages and with the worst seed in parentheses. Every run reached its
+target and passed `check`. Three seeds give wide intervals: 0.85 to 1.68 for `ocean` at 20%.
+
+| Faults | `ocean` | `water_only` | Limit |
+|---|---|---|---|
+| 10% of the contacts fail | 1.04 (1.12) | 1.12 (1.16) | 1.15 |
+| 20% of the contacts fail | 1.19 (1.37) | 1.07 (1.38) | 1.3 |
+| Three random faults a baseline epoch | **2.77** (6.39) | | 1.7 |
+| A third of the fleet never returns | **2.82** (3.51) | **2.69** (3.37) | 1.9 |
+
+In one run with random faults (seed 1, 805 s), about 275 s passed between leaders or in epochs without trainers, where no repair helps.
 
 ## Wrong guesses
 
