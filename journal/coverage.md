@@ -85,6 +85,10 @@ The path's constants were chosen by the predicted progress of scheduled rounds, 
 ## What falls short
 
 A real run of seed 101 with these constants and growing kernels reached the target after 4,572 s. It moved 52,750 tiles, and used 1,021 Wh.
+Its forecast was a miss of the 5,000 s horizon. That run still released its tied stage, which [scarce tiles no longer do](predictor-refit.md), and I did not repeat it.
+
+The aim was 1.8 times the time without clusters, and it is missed by far. Growing kernels have since cut that time to 187 s on this seed, but they do not shorten the
+travel to the other planes. The ratio is thus about 24. The gain is that the job now finishes.
 
 The leader has to fetch the regions itself, because only satellites that its plans reach send tiles. A leader that could jump to any member of its
 cohort would meet 180 of the 239 cells within 500 s, and 220 within 1,000 s. But a cohort of satellites with two terminals is a chain, and
