@@ -53,6 +53,7 @@ def orbit_run(tmp_path_factory):
     """A satellite leads, and the downlinks are too slow for a checkpoint of every round."""
     directory = tmp_path_factory.mktemp("orbit")
     options = ["--set=training.aggregator=orbit", "--set=ground.rate_bps=2e6"]
+    options.append("--set=training.grow_kernels=false")  # a stage's checkpoints would all fit
     run_command("run", *QUICK_OPTIONS, *options, "--output", directory)
     write_report(directory, figure_format="svg")
     return directory

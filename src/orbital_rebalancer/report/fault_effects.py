@@ -124,6 +124,10 @@ class _FaultCoverage:
         yield np.any(self.is_active[:, recent], axis=1) & self.is_target[:, leaders].any(axis=1)
         yield self.is_active[:, period]
         yield self.is_affecting[:, period]
+        # A standby learns of a commit from the next plan. A fault of the leader just after an
+        # epoch's deadline therefore still costs that epoch.
+        is_imminent = self.is_active[:, period + 1 : period + 2].any(axis=1)
+        yield np.asarray(is_imminent & self.is_target[:, leaders].any(axis=1))
 
 
 def list_fault_effects(run: RunData) -> list[FaultEffect]:

@@ -1,0 +1,30 @@
+"""Open bug: an outage costs its satellite the whole plan, and the ground's polls grow to 300 s."""
+
+from known_issues.support import guard_setup, mark_known_issue
+
+import orbital_rebalancer
+
+SETTINGS = {
+    "seed": 13,
+    "data.tiles_per_satellite": 500,
+    "data.tile_bytes": 27e6,
+    "ground.uplink_rate_bps": 1e8,
+    "training.tiles_per_s": 20,
+    "training.max_samples_per_round": 32,
+    "training.horizon_s": 3000,
+    "planner.pilot": False,
+    "faults.satellite_outage_share": 0.05,
+    "faults.burst_s": 30,
+}
+
+
+@mark_known_issue("satellites report at the end of an epoch that is ten bursts long")
+def test_job_with_short_outages_ends_soon_after_its_target(tmp_path):
+    (path := tmp_path / "faults.csv").write_text(
+        "time_s,kind,target,duration_s\n3,corrupt_disk,sat5,0"
+    )
+    scenario = orbital_rebalancer.load_scenario(None, SETTINGS | {"faults.schedule": str(path)})
+    result = orbital_rebalancer.run(scenario, tmp_path / "run", engine="in-process")
+    with guard_setup():
+        assert result.reached_target
+    assert result.summary["restoration_s"] < 1500
