@@ -3,7 +3,9 @@
 from pathlib import Path
 
 from cli_runner import run_command, run_json_command
-from cluster_support import build_options, write_faults
+from cluster_support import build_options, read_records, write_faults
+
+from orbital_rebalancer.records.log import Succession
 
 SCENARIO = Path(__file__).parents[2] / "examples" / "orbit.toml"
 SETTINGS = {
@@ -35,6 +37,9 @@ def test_twice_the_need_survives_a_leader_that_never_returns(tmp_path):
     settings = {"training.energy_budget_wh": budget_wh, "faults.schedule": faults}
     summary = run_rings(tmp_path / "run", settings)
     assert summary["reached_target"]
-    assert summary["fault_count"] == len(summary["silent_satellites"]) == 1
+    assert summary["fault_count"] == 1
+    # The lost leader counts as silent only if a later plan addresses it.
+    _, *successions = read_records(tmp_path / "run", Succession)
+    assert any(succession.cause != "handover" for succession in successions)
     assert summary["energy_wh"] + summary["energy_after_target_wh"] <= budget_wh
     run_command("check", tmp_path / "run")
