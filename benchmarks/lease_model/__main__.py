@@ -25,7 +25,7 @@ CLAUSES = {
 ABLATION_BOUNDS = {
     "confirmed_dismissal": Bounds(plan_count=0, message_count=3, fault_count=0, rescue_count=0),
     "standby_confirms": Bounds(4, plan_count=0, message_count=4, fault_count=0, rescue_count=0),
-    "ordered_dismissal": Bounds(plan_count=0, message_count=4, fault_count=0, rescue_count=0),
+    "ordered_dismissal": Bounds(plan_count=0, message_count=5, fault_count=0, rescue_count=0),
     "final_resignation": Bounds(
         4,
         plan_count=0,

@@ -146,10 +146,10 @@ def test_new_owner_reports_damage_between_its_plan_and_its_report(move, damage_d
     machine = cluster.satellites[RECEIVER].machine
     build_report = machine._build_report
 
-    def damage_before_report(execution):
+    def damage_before_report(*arguments):
         if machine.tag.epoch == move.deletion_epoch - 1:
             damage_disk(cluster)
-        return build_report(execution)
+        return build_report(*arguments)
 
     machine._build_report = damage_before_report
     move.assert_tiles_survive(run_until(cluster), SENDER)

@@ -22,9 +22,8 @@ TAG, HEADER = Tag(1, 1, 0), PlanHeader(b"plan", b"base", 0.0, 10.0, 0, 0)
 @pytest.fixture(params=[0, 1, 5])
 def prepared(request):
     """The first epoch that has transfers."""
-    job = build_custom_job(
-        {"seed": request.param, "planner.planning_s": 0} | JOB_OVERRIDES[request.param]
-    )
+    settings = {"planner.planning_s": 0, "energy.allowance_wh_per_orbit": 1000}
+    job = build_custom_job(settings | {"seed": request.param} | JOB_OVERRIDES[request.param])
     committed = CommittedState.from_genesis(job.build_leader_config(0).genesis)
     prepared = prepare_epoch(job.planner, committed, lambda: 0.0)
     assert len(prepared.plan.shipments)

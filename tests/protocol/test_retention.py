@@ -16,6 +16,7 @@ def test_tiles_return_if_the_new_owner_is_wiped_after_its_receipt(aggregator):
         "planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy",
         "training.aggregator": aggregator,
         "ground.archive": False,
+        "energy.allowance_wh_per_orbit": 1000,  # leaves a surplus for the move
     }
     cluster = InProcessCluster(build_custom_job(settings))
     for epoch in range(1, 20):
