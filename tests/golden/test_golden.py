@@ -31,6 +31,8 @@ JOBS = {
     "planned": {"planner.policy": "planned", "training.target_accuracy": 0.8} | AUTOMATIC_ROUNDS,
     "low_energy": {"planner.policy": "floor:10"} | LOW_ENERGY | AUTOMATIC_ROUNDS,
 }
+JOBS["low_energy_moves"] = JOBS["low_energy"] | {"energy.allowance_wh_per_orbit": 300}
+"""Its income pays for only a part of the move in each epoch. That of low_energy pays for none."""
 
 
 def hash_integers(values):
