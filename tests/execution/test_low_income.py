@@ -75,6 +75,16 @@ def test_check_finds_work_that_continues_at_the_reserve(tmp_path, monkeypatch):
     assert get_codes(record_outage(tmp_path, "ground").check()) == {"below-reserve"}
 
 
+@pytest.mark.parametrize("aggregator", AGGREGATORS)
+def test_shutdown_excuses_only_the_income_that_was_lost(tmp_path, aggregator):
+    """The added load of 1 Wh overlaps no action, and the fault has cost 0.003 Wh."""
+    run = record_outage(tmp_path, aggregator, factor=0.999)
+    assert run.check().violations == []
+    debit = list_own_events(run, Debited)[-1]
+    run.edit_event(debit, loads=[*debit.loads, (400.0, 401.0, 3600.0)])
+    assert get_codes(run.check()) == {"below-reserve"}
+
+
 def test_shut_down_satellite_draws_no_idle_load(tmp_path):
     energy = build_mesh_job(tmp_path, **WEAK_BATTERY).world.energy
     factors = FactorProfile([build_rate_fault("low_income", (0,), 100, 1000, 0.0)])

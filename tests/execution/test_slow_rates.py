@@ -10,10 +10,11 @@ from world_support import build_rate_fault, record_job
 from orbital_rebalancer.constellation.true_rates import FactorProfile, TrueRates
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.planning.scheduling.links import get_leader_links
+from orbital_rebalancer.protocol import committed_state
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.local_round import limit_quotas
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.history import ParcelSent, Trained
+from orbital_rebalancer.records.history import FaultInjected, ParcelSent, Trained
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.scenario.faults import Fault
 
@@ -116,6 +117,27 @@ def test_parcel_on_a_slow_link_arrives_late(tmp_path):
     assert parcel.bits / duration_s == pytest.approx(0.1e9)
     run.edit_event(parcel, bits=2 * parcel.bits)
     assert "rate-exceeded" in get_codes(run.check())
+
+
+def test_recorded_fault_cannot_raise_a_rate(tmp_path):
+    run = record_fault(tmp_path, "orbit", "slow_link", (2, 3, 4, 5), 0, 500, 0.1)
+    index, fault = run.find_event(FaultInjected)
+    run.events.insert(index, replace(fault, fault_id="faster", factor=100.0))
+    _, parcel = run.find_event(
+        ParcelSent, lambda event: event.target >= 4 and event.tensor_byte_count
+    )
+    run.edit_event(parcel, bits=20 * parcel.bits)
+    assert "rate-exceeded" in get_codes(run.check())
+
+
+@pytest.mark.parametrize("aggregator", AGGREGATORS)
+def test_check_finds_a_slow_charge_after_a_report_of_full_speed(tmp_path, monkeypatch, aggregator):
+    update_slow_rates = committed_state.update_slow_rates
+    monkeypatch.setattr(
+        committed_state, "update_slow_rates", lambda *args: update_slow_rates(*args) or args[0]
+    )
+    run = record_fault(tmp_path, aggregator, "slow_processor", SATELLITES, 30, 100, 0.5)
+    assert get_codes(run.check()) == {"wrong-training-charge"}
 
 
 def test_check_finds_a_hop_at_the_planned_rate(tmp_path, monkeypatch):

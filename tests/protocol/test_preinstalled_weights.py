@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from checker.recording import Recording
 from msgspec.structs import replace
 from orbit_support import (
     ScriptedPlanner,
@@ -16,7 +17,7 @@ from orbit_support import (
     write_contacts,
 )
 
-from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.planning import stage_choice, strategy
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.records.log import Plan, Succession
 from orbital_rebalancer.records.recipe import Stage
@@ -39,8 +40,12 @@ ALL_STAGES = [Stage.HEAD, Stage.TIED_UPDATE, Stage.WHOLE]
 
 @pytest.fixture(autouse=True)
 def judge_stages_early(monkeypatch):
-    """That is after three rounds of these jobs. Their accuracy of 0.5 then releases a stage."""
+    """That is after three rounds of these jobs. Their accuracy of 0.5 then releases a stage.
+
+    The jobs have so few tiles that the planner would otherwise blame those, and keep the stage.
+    """
     monkeypatch.setattr(stage_release, "MIN_TRAINING", 0.15)
+    monkeypatch.setattr(stage_choice, "MIN_SCARCITY_SLOWDOWN", np.inf)
 
 
 def run_to_end(cluster):
@@ -210,3 +215,43 @@ def test_checker_recounts_the_operations_of_a_tied_update(tmp_path, monkeypatch,
     cluster = InProcessCluster(build_mesh_job(tmp_path, **SETTINGS | GROUND | seed))
     cluster.run_until_epoch(2)
     assert get_violation_codes(cluster) == {"wrong-training-charge"}
+
+
+def record_first_rounds(directory):
+    cluster = InProcessCluster(build_mesh_job(directory, **SETTINGS | GROUND))
+    cluster.run_until_epoch(2)
+    run = Recording.from_cluster(cluster)
+    assert run.check().violations == []
+    return run, [record for record in run.records if type(record) is Plan and record.round]
+
+
+def list_messages(run, code):
+    return [violation.message for violation in run.check().violations if violation.code == code]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"omits_model": True}, "the broadcast omits the model of round 1"),
+        ({"stage": Stage.HEAD}, "the stage HEAD follows another round"),
+    ],
+)
+def test_checker_rejects_a_first_rounds_recipe_in_the_second(tmp_path, changes, expected):
+    run, (_, plan) = record_first_rounds(tmp_path)
+    recipe = replace(plan.schedule.recipe, **changes)
+    run.edit_record(plan, schedule=replace(plan.schedule, recipe=recipe))
+    assert list_messages(run, "wrong-base-model") == [f"epoch 2: {expected}"]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"pass_flops": 1.0}, "a sample is charged 1 operations, but HEAD has"),
+        ({"parameter_flops": (0.0, 0.0)}, "not charged for the moments"),
+    ],
+)
+def test_checker_recounts_the_operations_of_the_head(tmp_path, changes, expected):
+    run, (plan, _) = record_first_rounds(tmp_path)
+    work = replace(plan.round.trainer_work, **changes)
+    run.edit_record(plan, round=replace(plan.round, trainer_work=work))
+    assert any(expected in message for message in list_messages(run, "wrong-training-charge"))

@@ -17,11 +17,13 @@ from orbit_support import (
 
 from orbital_rebalancer.planning import stage_choice
 from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.stage_choice import MIN_SCARCITY_SLOWDOWN
 from orbital_rebalancer.records.log import Plan, Succession
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.tensor_files import decode_tensors
+from orbital_rebalancer.records.work import Kernel
 from orbital_rebalancer.simulation.driver import InProcessCluster
-from orbital_rebalancer.training import components, plateau, stage_release, stages
+from orbital_rebalancer.training import components, patch_cnn, plateau, stage_release, stages
 
 SETTINGS = {
     "data.tile_size": 8,
@@ -37,8 +39,12 @@ GROUND = {"training.aggregator": "ground"}
 
 @pytest.fixture(autouse=True)
 def judge_stages_early(monkeypatch):
-    """That is after three rounds of these jobs. Their accuracy of 0.5 then releases a stage."""
+    """That is after three rounds of these jobs. Their accuracy of 0.5 then releases a stage.
+
+    The jobs have so few tiles that the planner would otherwise blame those, and keep the stage.
+    """
     monkeypatch.setattr(stage_release, "MIN_TRAINING", 0.15)
+    monkeypatch.setattr(stage_choice, "MIN_SCARCITY_SLOWDOWN", np.inf)
 
 
 def run_to_end(cluster):
@@ -91,6 +97,13 @@ def test_job_keeps_its_stage_while_the_accuracy_approaches_the_target(tmp_path, 
     assert list_visited_stages(cluster) == [Stage.TIED]
 
 
+def test_job_keeps_its_stage_if_scarce_tiles_explain_a_flat_accuracy(tmp_path, monkeypatch):
+    monkeypatch.setattr(stage_choice, "MIN_SCARCITY_SLOWDOWN", MIN_SCARCITY_SLOWDOWN)
+    job = build_mesh_job(tmp_path, **SETTINGS | GROUND | {"training.model": "conv_net"})
+    cluster = run_to_end(InProcessCluster(job, evaluate=lambda _: np.full(10, 0.5)))
+    assert list_visited_stages(cluster) == [Stage.TIED]
+
+
 def test_stage_that_saves_no_time_is_released_after_its_first_round(tmp_path):
     settings = {"ground.round_overhead_s": 20.0, "training.tiles_per_s": 5000, "ground.flops": 1e15}
     job = build_mesh_job(tmp_path, **SETTINGS | GROUND | settings)
@@ -130,7 +143,7 @@ def test_only_rounds_of_the_whole_model_can_form_a_plateau(tmp_path, monkeypatch
 @pytest.mark.parametrize("start_s", [8, 16, 24, 32])
 @pytest.mark.parametrize(
     ("cause", "standbys", "kind", "targets"),
-    [("takeover", (1,), "partition", (0, 2, 4)), ("lease", (), "wipe_disk", (0,))],
+    [("takeover", (1,), "partition", (0, 2, 4)), ("rescue", (), "wipe_disk", (0,))],
 )
 def test_failures_and_restarts_around_a_release_give_one_valid_run(
     tmp_path, start_s, cause, standbys, kind, targets
@@ -169,6 +182,15 @@ def clear_layout_caches():
 def test_checker_recounts_the_operations_of_a_stage(tmp_path, monkeypatch, name, substitute):
     monkeypatch.setattr(stages, name, substitute)
     monkeypatch.setattr(stages, "MAX_COST_RATIO", 1.0)
+    cluster = InProcessCluster(build_mesh_job(tmp_path, **SETTINGS | GROUND))
+    cluster.run_until_epoch(1)
+    assert get_violation_codes(cluster) == {"wrong-training-charge"}
+
+
+@pytest.mark.usefixtures("clear_layout_caches")
+def test_checker_rejects_kernels_with_more_operations_than_the_whole_model(tmp_path, monkeypatch):
+    """Too many positions overstate what a stage saves, in the charge and in the log alike."""
+    monkeypatch.setattr(patch_cnn, "Kernel", lambda *fields: Kernel(*fields[:-1], fields[-1] + 2))
     cluster = InProcessCluster(build_mesh_job(tmp_path, **SETTINGS | GROUND))
     cluster.run_until_epoch(1)
     assert get_violation_codes(cluster) == {"wrong-training-charge"}

@@ -187,7 +187,10 @@ class EnergyCheck:
             findings.add_missing_evidence("uncharged-energy", message, is_in_gap)
 
     def check_totals(self, findings: Findings) -> None:
-        """Each commit states at least the energy of the planned actions that were admitted."""
+        """Each commit states at least the energy of the planned actions that were admitted.
+
+        Only a commit without reports may omit the amendments that its chain lacks.
+        """
         world, traffic, hops = self._world, self._traffic, self._traffic.hops
         totals_j = np.zeros((len(self._log.plans), 2))  # per plan: others, and TILES hops
         for end, powers_w in ("source", world.transmit_w), ("target", world.receive_w):
@@ -211,7 +214,9 @@ class EnergyCheck:
                 totals_j[plan_index, 0] += plan.schedule.step_s * world.compute_w[leader]
         for commit, plan_count in self._log.list_closed_plan_counts():
             first = self._log.plans[commit.epoch, 0].plan_index
-            other_wh, tiles_wh = totals_j[first : first + plan_count].sum(axis=0) / 3600
+            all_count = len(self._log.epochs[commit.epoch - 1].plans)
+            stop = first + (all_count if commit.reported.any() else plan_count)
+            other_wh, tiles_wh = totals_j[first:stop].sum(axis=0) / 3600
             for name, debited_wh in (
                 ("energy_wh", other_wh + tiles_wh),
                 ("transfer_energy_wh", tiles_wh),
@@ -247,7 +252,9 @@ class EnergyCheck:
         times_s, levels_wh, shed_wh = self._apply_true_income(satellite, *forecast)
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
-            self._check_reserve(satellite, times_s, levels_wh),
+            # A shutdown holds the true level at the reserve, whatever was debited. Admission keeps
+            # the reserve under the forecast income too, so only lost income can cause one.
+            self._check_reserve(satellite, *forecast[:2]),
             self._check_shutdowns(satellite, intervals_s, times_s, shed_wh),
             _check_claims(claims, levels_wh[times_s.searchsorted(claims[:, 0])]),
             self._check_logged_levels(satellite, *forecast[:2]),

@@ -64,8 +64,9 @@ def check_leadership(
     for epoch, attempt in sorted(log.plans.keys() - published):
         # A leader may fail before it publishes a plan, which its successor then only charges.
         commit = log.epochs[epoch - 1].commit
-        is_unknown = commit is not None and 0 < len(commit.missed_hops) <= attempt  # to a standby
-        if commit and not is_unknown and commit.missed_hops[attempt:][:1] != (None,):
+        if commit and not commit.reported.any() and 0 < len(commit.missed_hops) <= attempt:
+            continue  # That successor may not know the amendment.
+        if commit and commit.missed_hops[attempt:][:1] != (None,):
             message = f"epoch {epoch} is committed, but attempt {attempt} has no Published event"
             findings.add_missing_evidence(
                 "history-incomplete", message, history.has_gap(None, epoch)

@@ -80,6 +80,8 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
         return (
             f"a sample of {stage.name} cannot have {flops:g} of {model.sample_flops:g} operations"
         )
+    if (kernel_flops := sum(map(_count_kernel_flops, model.kernels))) > flops:
+        return f"the kernels have {kernel_flops:g} operations, but the whole sample has {flops:g}"
     moment_count = expansion_flops = 0
     if stage is Stage.HEAD:
         flops, value_count, moment_count = _count_head_work(model)
@@ -106,6 +108,11 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
     if per_sample < 2 * moment_count or per_round < expansion_flops:
         return f"a trainer is not charged for the moments or the kernels of {stage.name}"
     return ""
+
+
+def _count_kernel_flops(kernel: Kernel) -> int:
+    """Return the operations of the forward pass and both gradients, with all taps."""
+    return 6 * kernel.size**2 * kernel.input_count * kernel.output_count * kernel.position_count
 
 
 def _count_filter_flops(kernel: Kernel, stage: Stage) -> int:

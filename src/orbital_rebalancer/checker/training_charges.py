@@ -23,22 +23,35 @@ def check_training_charges(
     """Check each round's costs against its operations, and its TRAINING rows against its costs."""
     median_tiles_per_s = float(np.median(tiles_per_s))
     flop_s = compute_nominal_ratio(scenario, log) / scenario.get_satellite_flops(median_tiles_per_s)
-    slowest = tiles_per_s.copy()  # the lowest speeds that earlier reports have named
-    previous: Commit | None = None
+    factors = _collect_speed_factors(log)
     for epoch in log.epochs:
         plan, spec = epoch.plans[0], epoch.spec
-        for satellite, peer, factor in previous.get_measured_rates() if previous else ():
-            if satellite == peer and factor and 0 <= satellite < len(tiles_per_s):
-                slowest[satellite] = min(slowest[satellite], factor * tiles_per_s[satellite])
-        previous = epoch.commit
         if spec is None or plan.format_version < FIRST_FORMAT_WITH_WORK:
             continue
+        speeds = tiles_per_s.copy()
+        for satellite, factor in factors.get(id(epoch.base.commit), {}).items():
+            speeds[satellite] *= factor
         for error in (
             _describe_wrong_costs(spec, flop_s * median_tiles_per_s),
-            _describe_long_training(spec, plan.schedule, slowest),
+            _describe_long_training(spec, plan.schedule, speeds),
         ):
             if error:
                 findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
+
+
+def _collect_speed_factors(log: LogReplay) -> dict[int, dict[int, float]]:
+    """Return, by a commit's id, the factor in each slow satellite's last report on its chain."""
+    factors: dict[int, dict[int, float]] = {}
+    for state in log.states.values():
+        if isinstance(commit := state.record, Commit) and state.parent:
+            earlier = factors.get(id(state.parent.commit), {})
+            kept = {node: factor for node, factor in earlier.items() if not commit.reported[node]}
+            factors[id(commit)] = kept | {
+                node: factor
+                for node, peer, factor in commit.get_measured_rates()
+                if node == peer and factor > 0 and 0 <= node < log.satellite_count
+            }
+    return factors
 
 
 def _describe_wrong_costs(spec: RoundSpec, samples_per_flop: float) -> str:

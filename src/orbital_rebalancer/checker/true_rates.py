@@ -17,11 +17,14 @@ _Fault = FaultInjected | ScheduledFault
 
 
 def compute_factors(faults: Iterable[_Fault], times_s: FloatArray) -> FloatArray:
-    """Return the product of the factors of the faults that last at each of times_s."""
+    """Return the product of the factors of the faults that last at each of times_s.
+
+    A recorded factor above 1 counts as 1, since no fault raises a rate.
+    """
     factors = np.ones(len(times_s))
     for fault in faults:
         is_during = (fault.time_s <= times_s) & (times_s < fault.time_s + fault.duration_s)
-        factors[is_during] *= fault.factor
+        factors[is_during] *= min(fault.factor, 1.0)
     return factors
 
 

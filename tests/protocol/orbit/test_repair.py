@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from checker.recording import Recording, get_codes
 from msgspec.structs import replace
 from orbit_support import (
     ScriptedPlanner,
@@ -17,12 +18,13 @@ from orbit_support import (
 from world_support import build_rate_fault
 
 from orbital_rebalancer.checker.commit_log import LogReplay
-from orbital_rebalancer.checker.summary import _bound_fault_counts
+from orbital_rebalancer.checker.summary import _bound_fault_counts, _sum_hop_energy
 from orbital_rebalancer.protocol import model_server
 from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.orbit import repair
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
+from orbital_rebalancer.records.history import Published
 from orbital_rebalancer.records.log import Commit, Plan, Succession
 
 CUT_S = 5.0
@@ -188,6 +190,23 @@ def test_check_finds_a_sum_that_is_counted_twice(job, monkeypatch):
         original(total, reports, update_sum)
 
     assert "update-sum-mismatch" in get_violation_codes(run_lossy_job(job, [LINK_DROP]))
+
+
+def test_check_finds_a_commit_with_reports_that_omits_its_amendments_energy(job):
+    run = Recording.from_cluster(run_lossy_job(job, [LINK_DROP]))
+    amendment = run.find_record(Plan, lambda plan: plan.attempt)
+    commit = run.find_record(Commit, lambda item: item.epoch == amendment.epoch)
+    energy_wh = commit.energy_wh - _sum_hop_energy(run.world, amendment.schedule.hops)
+    run.edit_record(commit, previous_hash=amendment.previous_hash, energy_wh=energy_wh)
+    assert "uncharged-energy" in get_codes(run.check())
+
+
+def test_check_finds_an_unpublished_amendment_that_a_commit_with_reports_omits(job):
+    run = Recording.from_cluster(run_lossy_job(job, [LINK_DROP]))
+    commit = run.find_record(Commit, lambda item: len(item.missed_hops) > 1)
+    run.edit_record(commit, missed_hops=commit.missed_hops[:1])
+    run.remove_events(Published, lambda event: event.attempt)
+    assert "history-incomplete" in get_codes(run.check())
 
 
 def test_check_finds_a_repair_over_a_closed_link(job, monkeypatch):
