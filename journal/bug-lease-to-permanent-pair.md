@@ -62,6 +62,6 @@ A later search can still grant the lease, as in the run of 18,753 s.
 ## Still open
 The search prices moves with the cost model, so `planned` can still have a later forecast than `none`. That happened in 3 of 61 random fleets of 12 to 60 satellites, by factors of 1.13, 1.69 and 1.95,
 and by 1.09 in `sparse` on seed 1. In the case of 1.69, the cost model takes satellites that pass within one period as present together, and so overrates a floor.
-Only scheduling the candidates can end that. `tests/known_issues/test_planned_is_slower_than_none.py` has this case.
+Only scheduling the candidates could end that. [Roll-outs](roll-outs.md) have since done so, and replaced the verification above.
 
 **Tests.** `tests/planning/test_verification.py`.

@@ -106,5 +106,23 @@ because its tiles pass through satellites on their way. In fleet 13 it made 58,7
 
 Under a budget, a move used to get up to half of the remaining energy whatever the rounds needed. It now gets what they and the lease leave.
 
+## Real runs
+Twelve development fleets were run before the training stages and the refit of the predictor, on the in-process engine with `check`. The trainer changed slightly between the two rows.
+
+| Fleet | 0 | 8 | 12 | 13 | 15 | 16 | 18 | 20 | 22 | 23 | 25 | 26 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The cost model decides | 1,274 | 1,942 | 2,476 | 622 | 273 | 484 | 458 | 21,361 | 50 | 104 | 10,014 | 164 |
+| Roll-outs decide | 1,567 | 1,267 | 2,255 | 582 | 303 | 461 | 488 | 21,861 | 53 | 104 | 10,920 | 142 |
+| Their forecast | 1,181 | 845 | 1,953 | 623 | 276 | 457 | 490 | 83,332 | 48 | 110 | 6,292 | 143 |
+
+The mission times are equal within the noise of single runs. What has been gained is the agreement of plan and forecast, and the cases of the expected failures.
+The forecast's median error was 8.7%, and 9 of the 12 runs lay in its 90% interval. The exact roll-out of fleet 20 was far too late as well, so that error is the predictor's.
+
+With stages, `rings` is limited by the arrival of the last class at the leader. In two exact runs, that took until about 2,600 s of 2,775 s, and 1,950 s of 2,185 s. Nothing here brings it sooner.
+A second candidate with a smaller stock, or tiles that travel ahead of the leader, would be the next things to try.
+
+A first decision takes about 0.8 s of CPU time in `ocean`, 3 s in `water_only`, 3 to 6 s in `sparse`, and 7 to 15 s in `pairwise`, `rings` and `mixed_incomes`. In the fleet like Planet's it took 6 to 8 s. Path
+searches, the cost model and the roll-outs each have about a third of that, so the goal of 2 s needs all three to be faster.
+
 ## Not changed
 A transfer can still start over 240 s after its solve if no newer plan can reach its satellites. [Only moving nothing avoids that](leads-in-orbit-and-planning.md).
