@@ -106,6 +106,14 @@ because its tiles pass through satellites on their way. In fleet 13 it made 58,7
 
 Under a budget, a move used to get up to half of the remaining energy whatever the rounds needed. It now gets what they and the lease leave.
 
+## Rounds while a stock lacks a class
+In the built-in `split_mesh`, the leader trained about 400 rounds on eight classes, and released its cheap stages meanwhile. It took 2,016 s, against 1,997 s under `full`.
+Pausing once a class has been absent for a quarter of the job gave 1,290 s in 64 rounds. One seed each of `rings` and `pairwise` went from 1,910 to 1,143 s and from 2,116 to 5,819 s, on slightly
+different commits. That decides nothing, so the pause applies only under `training.target_class_recall`. It deserves a proper measurement for `rings`.
+
+Seed 1 of `split_mesh` remains a bad choice. The roll-outs predicted 648 s without a move and 628 s with a stock, so nothing moved. The accuracy then reached 0.85 with a recall of 0 in one class,
+the reviews took a stock late, and the run took 6,501 s.
+
 ## Real runs
 Twelve development fleets were run before the training stages and the refit of the predictor, on the in-process engine with `check`. The trainer changed slightly between the two rows.
 

@@ -183,6 +183,22 @@ def test_a_leader_with_a_stock_waits_for_a_long_absent_class_after_the_predicted
     assert len(draft.training) == trainer_count
 
 
+@pytest.mark.parametrize(("missed_progress", "trainer_count"), [(0.1, 1), (0.3, 0)])
+def test_a_leader_with_a_stock_waits_for_a_long_absent_class_under_a_recall_target(
+    missed_progress, trainer_count
+):
+    overrides = {"training.aggregator": "orbit", "training.target_accuracy": 0.7}
+    overrides |= {"training.target_class_recall": 0.5}
+    case = build_table_world(2, connect_pairs([(2, 0)]), AUTO | overrides)
+    planner = build_planner(*case, [[5000] * 9 + [0], [0] * 9 + [5000]])
+    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
+    state = planner.restore_state(snapshot)
+    state.adopt_decision(decide(planner, snapshot, state), 0.0)
+    state.path = msgspec.structs.replace(state.path, stock_count=500.0)
+    state.missed_progress, state.is_training = (0.0,) * 9 + (missed_progress,), True
+    assert len(planner._draft_epoch(snapshot, state)[0].training) == trainer_count
+
+
 def test_a_few_selected_trainers_hold_every_class():
     counts = build_shard_counts(60)
     assert counts[select_trainers(counts, 1 / 4)].any(0).all()

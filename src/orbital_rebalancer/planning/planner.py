@@ -65,6 +65,7 @@ from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
+from orbital_rebalancer.prediction.progress import MAX_MISSED_PROGRESS
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -91,6 +92,12 @@ def _exclude_unconfirmed(snapshot: PlannerInput, draft: RoundDraft, min_share: f
     eligible[list(snapshot.unconfirmed)] = False
     trainer_count = np.count_nonzero(draft.sample_totals[eligible])
     return eligible if trainer_count >= max(min_share * eligible.sum(), 1) else draft.eligible
+
+
+def _is_at_class_limit(snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
+    """Return whether draft lacks a class without which the job can make no further progress."""
+    is_absent = draft.sample_totals @ snapshot.held_counts == 0
+    return bool((is_absent * np.array(state.missed_progress)).max() >= MAX_MISSED_PROGRESS)
 
 
 def _have_trained(snapshot: PlannerInput, training: RecordArray) -> bool:
@@ -454,6 +461,8 @@ class Planner:
             after.record_round(draft, snapshot, self._training.target_accuracy)
         elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
             return True
+        elif self._training.target_class_recall and _is_at_class_limit(snapshot, state, draft):
+            return True  # Further rounds would use up the cheap stages, and suppress that class.
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
         unevaluated_progress = state.progress.progress - state.progress.evaluated_progress

@@ -153,9 +153,7 @@ class Redistributor:
         round_count = (
             LENGTH_RATIOS[-1] * state.predict_remaining_share() * decision.outcome.round_count
         )
-        totals = np.maximum(
-            decision.action.sample_total * speeds / np.median(speeds), draft.sample_totals
-        )
+        totals = decision.action.sample_total * speeds / np.median(speeds)
         if len(draft.training) and decision.action.trainer_share == 1:
             round_count *= len(draft.training) / len(draft.forest.members)  # They take turns.
         class_counts = np.count_nonzero(demand.request_counts.sum(2), axis=1).clip(1)

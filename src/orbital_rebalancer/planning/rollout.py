@@ -22,6 +22,7 @@ from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
 from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.strides import Step, take_stride
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.arrays import HopKind
@@ -172,7 +173,7 @@ class Rollout:
     def predict_rest(self, share: float = 1.0) -> Outcome:
         """Return the job from the last snapshot to that share, at the pace so far.
 
-        Only the later half counts if tiles have moved, or if the pace has fallen by much.
+        Only the later half counts after a move, with an overdue class, or if the pace collapses.
         """
         if (missing := share - self.progresses[-1]) <= 0:
             return Outcome(0.0)
@@ -186,7 +187,10 @@ class Rollout:
             (self.progresses[-1] - self.progresses[index]) / (times_s[-1] - times_s[index])
             for index in (first, rounds[0])
         )
-        first = first if self.count_moved_tiles() or 2 * later_rate < rate else rounds[0]
+        # Passes come in a daily pattern, so the pace can halve without a trend.
+        is_overdue = max(self._state.missed_progress) >= TUNING.max_missed_progress
+        has_trend = is_overdue or self.count_moved_tiles()
+        first = first if has_trend or 4 * later_rate < rate else rounds[0]
         start, final = self.snapshots[first], self.snapshots[-1]
         ratio = missing / max(self.progresses[-1] - self.progresses[first], 1e-30)
         time_s = self._bound_rest(ratio * (final.time_s - start.time_s), share)
