@@ -7,7 +7,7 @@ The commit that corrected the charges was not chosen itself. The energy meter an
 checkpoint came after it, and they change the results too.
 
 These are the nine scenarios of `examples/orbit.toml` at full size, under `planned`, on seed 200. Each
-reached its target and passed `check`. The processor was an Intel Xeon. The other nine seeds are not measured yet.
+reached its target and passed `check`. The processor was an Intel Xeon. Seeds 201 and 202 are in [growing-kernels.md](growing-kernels.md#three-seeds).
 
 | Scenario | Mission time (s) | Rounds | Energy (Wh) | Test accuracy |
 |---|---|---|---|---|

@@ -146,6 +146,26 @@ The same code with and without stages gave these times, each on one seed:
 Three further random scenarios exceeded 70 s of wall-clock time, one with stages and two without, and give no ratio.
 The harder targets, Fashion-MNIST and UC Merced have only link-free trials.
 
+## Three seeds
+
+These are seeds 200, 201 and 202 at commit ec6a1680, on an AMD EPYC. Every run passed `check`, and none had an unscheduled fault. `deep` ran as processes, and the others in one process.
+The baseline's seed 200, and its `ocean`, `water_only` and `pairwise`, are the earlier runs of 329698bb. Its other twelve runs were measured beside these.
+
+| Scenario | Baseline (s) | Now (s) | Forecast (s) |
+|---|---|---|---|
+| `ocean` | 895; 956; 1,031 | 216; 248; 201 | 275; 274; 274 |
+| `low_energy` | 1,083; 925; 1,153 | 230; 248; 225 | 277; 276; 276 |
+| `water_only` | 976; 962; 875 | 234; 257; 187 | 281; 281; 281 |
+| `mixed_incomes` | 3,879; 3,027; 3,502 | 1,532; 1,205; 2,291 | 919; 981; 897 |
+| `fast` | 113; 127; 120 | 61; 61; 54 | 58; 57; 57 |
+| `deep` | 214; 200; 250 | 92; 56; 60 | 42; 42; 42 |
+| `sparse` | 1,097; 1,094; 1,146 | 198; 305; 253 | 211; 326; 257 |
+| `pairwise` | 5,863; 6,342; 5,375 | 2,075; 2,318; 3,134 | 5,456; 5,971; 3,057 |
+| `rings` | 2,605; 2,622; 1,411 | 3,127; 2,001; 1,318 | 2,463; 1,997; 1,347 |
+
+The geometric means of the ratios are 2.83, 2.86 and 2.90. That is above the limit of 2, and short of the goal of 4. `rings` is 1.05 times sooner as a mean, but 1.2 times later on seed 200, where it also
+took 752 Wh instead of 663. `mixed_incomes` still varies from 1,205 s to 2,291 s at about equal energy, so it probably still waits needlessly. Neither was traced.
+
 ## What the figures do not show
 
 - On EuroSAT both reference models end with tied kernels. A user could gain as much by choosing a smaller model.

@@ -24,6 +24,7 @@ from ground_training import GroundResult, measure_ground_training
 from markdown_tables import format_readme_scenarios, format_tables
 from result_tables import is_counted, read_results, write_results
 from sharding import split_shards, update_costs
+from speedups import format_speedups
 from stages import STAGES
 
 from orbital_rebalancer.base.parallel import get_core_count
@@ -123,6 +124,8 @@ def main() -> None:
         for path in sorted(arguments.output_directory.glob("*/runs.csv")):
             table = format_readme_scenarios(read_results([path]), ground_results)
             print(f"## The README's scenarios at {path.parent.name}\n\n{table}\n")
+        for path in sorted(arguments.output_directory.glob("*/pairs.csv")):
+            print(f"## The nine scenarios at {path.parent.name}\n\n{format_speedups(path)}")
 
 
 if __name__ == "__main__":
