@@ -28,8 +28,6 @@ tiles_per_s = 3
 target_accuracy = 0.99
 horizon_s = 200
 """
-NO_PAUSES = 'algorithm = "fedavgm"'
-"""With local steps, the ground does not pause when its trainers hold few of the tiles."""
 AUTO_SCENARIO = """
 constellation.contacts = "contacts.csv"
 faults.schedule = "faults.csv"
@@ -51,7 +49,7 @@ def run_files(directory, files):
     return result
 
 
-def run_chain(directory, aggregator, ground_intervals, fault_row, policy="none", setting=""):
+def run_chain(directory, aggregator, ground_intervals, fault_row, policy="none"):
     """Return the result for the chain gs0, sat0, ..., sat3. sat1 owns no tile."""
     contacts = [f"sat{index},sat{index + 1},0,9000,2e9" for index in range(3)]
     contacts += [f"gs0,sat0,{interval},1e9" for interval in ground_intervals]
@@ -60,17 +58,13 @@ def run_chain(directory, aggregator, ground_intervals, fault_row, policy="none",
         "contacts.csv": ["source,target,start_s,end_s,rate_bps", *contacts],
         "counts.csv": [f"satellite,{CLASS_NAMES}", *counts],
         "faults.csv": ["time_s,kind,target,duration_s", fault_row],
-        "scenario.toml": [
-            SCENARIO.replace("none", policy),
-            f'aggregator = "{aggregator}"',
-            setting,
-        ],
+        "scenario.toml": [SCENARIO.replace("none", policy), f'aggregator = "{aggregator}"'],
     }
     return run_files(directory, files)
 
 
 def test_missed_updates_are_those_of_the_satellites_behind_a_failed_relay(tmp_path):
-    result = run_chain(tmp_path, "ground", ["0,9000"], "20,crash,sat1,9000", setting=NO_PAUSES)
+    result = run_chain(tmp_path, "ground", ["0,9000"], "20,crash,sat1,9000")
     expected_count = sum(3 - count for count in result.rounds["contributor_count"])
     assert result.summary["missed_update_count"] == expected_count > 10
 
@@ -113,7 +107,7 @@ def test_check_counts_the_missed_updates_of_a_satellite_that_received_its_tiles(
         "source,target,class,tile_count\nsat0,sat1,Forest,20"
     )
     summary = run_chain(
-        tmp_path, "ground", ["0,9000"], "100,crash,sat1,9000", f"table:{path}", NO_PAUSES
+        tmp_path, "ground", ["0,9000"], "100,crash,sat1,9000", f"table:{path}"
     ).summary
     assert summary["missed_update_count"] > 3
     summary = summary | {"missed_update_count": summary["missed_update_count"] - 1}

@@ -76,6 +76,9 @@ from orbital_rebalancer.training.sampler import compute_sample_counts
 MIN_STOCK_CLASS_SHARE = 0.65
 """While the leader collects a stock, a round needs this share of the classes."""
 
+MAX_REACHABLE_ROUND_COUNT = 1e6
+"""A prediction of more rounds means that the tiles do not support the target."""
+
 SAMPLE_COUNT_STREAM = 0x5C4ED
 """Separates the random stream of the sample counts from the seed's other uses."""
 
@@ -465,6 +468,8 @@ class Planner:
             return True  # Further rounds would use up the cheap stages, and suppress that class.
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
+        if rounds > MAX_REACHABLE_ROUND_COUNT:
+            return False  # Not even all tiles can reach the target, so a pause saves nothing.
         unevaluated_progress = state.progress.progress - state.progress.evaluated_progress
         trainer_counts = (draft.sample_totals > 0) @ snapshot.held_counts
         if unevaluated_progress <= 1 and (2 * trainer_counts > fleet_counts).all():
