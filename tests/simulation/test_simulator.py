@@ -7,11 +7,15 @@ import pytest
 
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.execution.timeouts import TimeoutService
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import (
     ALL_OVERRIDES,
     FIRST_EXTENDED_SEED,
     FIRST_LONG_TRANSFER_SEED,
     JOB_COUNT,
+    JOB_OVERRIDES,
+    build_custom_job,
 )
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, FAULT_RATES
@@ -112,3 +116,12 @@ def test_seeds_with_other_algorithms_and_stripes_pass():
         if not missing and index + 1 >= len(ALL_OVERRIDES):
             break
     assert not missing
+
+
+@pytest.mark.parametrize("overrides", JOB_OVERRIDES)
+def test_job_moves_tiles_although_its_target_is_out_of_reach(overrides):
+    cluster = InProcessCluster(build_custom_job(overrides))
+    while cluster.log.get_length() < 21:
+        assert cluster.run_step()
+    plans = [record for record in cluster.read_records() if isinstance(record, Plan)]
+    assert any(len(plan.schedule.transfers) for plan in plans)

@@ -46,6 +46,8 @@ SLACK_WEIGHT = 0.05
 """Weight of the training time itself. Of two actions that make the same pass, one is safer."""
 LEADER_LINK_COUNT = 3
 """A leader pays for that many trainers' model traffic: for children, standbys and checkpoints."""
+MAX_EXTRAPOLATION_RATIO = 1e22
+"""Actions are compared even if the target is out of reach, which can predict 1e18 rounds."""
 MAX_GAP_S = 3840.0
 """A longer wait for a station counts as this, because distant contacts are slow to generate."""
 
@@ -174,7 +176,7 @@ class CostModel:
             if sums[-1][0] >= LENGTH_RATIOS[-1] * remaining:
                 break
         else:  # A job that outlasts the timeline goes on as in its later periods.
-            sums.append(sums[-1] + 1e12 * (sums[-1] - sums[len(sums) // 2]))
+            sums.append(sums[-1] + MAX_EXTRAPOLATION_RATIO * (sums[-1] - sums[len(sums) // 2]))
         if sums[-1][0] < LENGTH_RATIOS[-1] * remaining:
             return Outcome(round_s=float(round_s))
         progresses, active_s, *columns = np.transpose(sums)
