@@ -55,6 +55,13 @@ In the same trial, only two satellites held the class Highway, and nothing was f
 | The chosen one | 0.808 | 0.41 | 0 |
 | Clipping at 3 times the median norm | 0.796 | 0.09 | 1,904 |
 
+## Custom algorithms
+
+The first version applied the threshold to every algorithm. A review showed that it turned the valid update `[0, 0.17, 0.01]` into
+`[0, 0, 0.01]` without any fault, which breaks the promise of an unbiased mean. No ratio is safe for code that we have not measured.
+A custom algorithm now loses only an element that would otherwise count as divergence. The cost is that a flip below that limit passes, and can
+be worth more than the update's samples. Computing a suspicious update again would end that, at the price of a second step.
+
 ## Not covered
 
 Statistics beside the update, such as Kronecker factors or a custom algorithm's counts, may be one-hot on purpose. They are not tested.

@@ -82,11 +82,28 @@ class SpikingSgd(LocalSgd):
 
     def train(self, task):
         change = np.array(super().train(task))
-        change[np.abs(change).argmax()] *= 2.0**16
+        change[np.abs(change).argmax()] *= 2.0**32
         return change
 
 
 spiking = Algorithm(SpikingSgd, ALGORITHMS["fedavgm"].server)
+
+
+class TwoElementSgd(LocalSgd):
+    def train(self, task):
+        change = np.zeros_like(super().train(task))
+        change[-2:] = 0.17, 0.01
+        return change
+
+
+two_elements = Algorithm(TwoElementSgd, ALGORITHMS["fedavgm"].server)
+
+
+def test_valid_update_of_a_custom_algorithm_is_not_changed(tmp_path):
+    settings = {"training.algorithm": f"{__name__}:two_elements", "training.horizon_s": 60}
+    run = record_job(build_mesh_job(tmp_path, **settings))
+    assert list_events(run, Trained)
+    assert list_events(run, UpdateCorrupted) == []
 
 
 def test_error_inside_a_custom_algorithm_is_repaired(tmp_path):

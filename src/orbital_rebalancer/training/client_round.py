@@ -166,7 +166,8 @@ class ClientRound:
         if sample.flip_seed is not None:
             change = flip_bit(self._model.layout, update.change, sample.flip_seed)
             update = update._replace(change=change)
-        if (repaired := remove_outlier(update.change)) is not None:
+        is_custom = recipe.algorithm not in ALGORITHMS
+        if (repaired := remove_outlier(update.change, is_custom)) is not None:
             update = update._replace(change=repaired)
         if failure := self._describe_failure(update):
             if not recipe.has_recovery:
