@@ -1,7 +1,7 @@
-"""Open bugs: a leader learns of a slow link only from reports, which the same link can prevent."""
+"""Open bug: a leader learns of a slow link only from reports, which the same link can prevent."""
 
 import pytest
-from known_issues.support import capture_error, guard_setup, mark_known_issue
+from known_issues.support import guard_setup, mark_known_issue
 
 import orbital_rebalancer
 
@@ -42,11 +42,3 @@ def test_job_trains_when_all_links_are_slow(tmp_path, settings, factor):
     with guard_setup():
         assert result.summary["fault_count"] == 1
     assert result.summary["round_count"] > 0
-
-
-@mark_known_issue("the row is accepted and counted as a fault, but slows no link")
-def test_slow_link_between_stations_is_refused(tmp_path):
-    def plan_job():
-        return orbital_rebalancer.plan(build_scenario(tmp_path, "gs0;gs1", 0.5, GROUND_LEADER))
-
-    assert capture_error(orbital_rebalancer.InputError, plan_job) is not None

@@ -40,6 +40,7 @@ def test_only_rate_faults_have_a_factor(tmp_path):
         ("0,slow_processor,gs0,9,0.5", "does not apply to a ground station"),
         ("0,bit_flip,coordinator,,", "applies to satellites, not to the coordinator"),
         ("0,low_income,leader,9,0.5", "cannot target 'leader'"),
+        ("0,slow_link,gs0;coordinator,9,0.5", "no link joins these stations"),
     ],
 )
 def test_bad_row_is_named(tmp_path, row, message):

@@ -154,3 +154,6 @@ def _validate_targets(table: CsvTable, row_index: int, fault: Fault, satellite_c
     has_station = any(target >= satellite_count for target in fault.targets)
     if has_station and fault.kind in _SATELLITE_KINDS:
         table.reject_row(row_index, f"{fault.kind} does not apply to a ground station.")
+    has_satellite = any(target < satellite_count for target in fault.targets)
+    if fault.kind == "slow_link" and target_count > 1 and not has_satellite:
+        table.reject_row(row_index, "no link joins these stations. Use one row for each station.")
