@@ -14,7 +14,17 @@ DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")
 )
 SLOW_FILES = ("test_builtin_scenario.py", "test_docs.py", "test_calibrate.py")
-SLOW_DIRECTORIES = ("simulation", "cluster", "report", "cli", "experiments", "runs", "planning")
+SLOW_DIRECTORIES = (
+    "compatibility",
+    "simulation",
+    "cluster",
+    "runtime",
+    "report",
+    "cli",
+    "experiments",
+    "runs",
+    "planning",
+)
 UNGROUPED_NAMES = {*SLOW_FILES, "simulation", "cluster", "experiments"}
 """Any worker runs a test of these. Each other file stays on one worker, to share its fixtures."""
 
@@ -54,3 +64,10 @@ def isolate_cache(tmp_path_factory):
         patch.setenv("ORBITAL_REBALANCER_CACHE", str(tmp_path_factory.mktemp("cache")))
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture
+def single_pass(monkeypatch):
+    """For counting operations: an import or a clock read during a pass would repeat that pass."""
+    name = "orbital_rebalancer.training.pytorch.determinism.DeterminismMonitor.run_pass"
+    monkeypatch.setattr(name, lambda _, compute, recompute: compute())

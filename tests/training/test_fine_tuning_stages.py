@@ -121,6 +121,7 @@ def test_tied_gradient_is_the_filtered_gradient_of_the_expanded_model(factory):
 
 
 @pytest.mark.parametrize("stage", ALL_STAGES)
+@pytest.mark.usefixtures("single_pass")
 def test_stage_executes_no_more_products_than_it_is_charged(stage):
     job = build_job()
     whole, initial = job.trainer.model, job.trainer.initialize(job.scenario.seed)

@@ -116,6 +116,7 @@ def test_only_trained_square_dense_convolutions_after_the_first_are_tied():
 
 
 @pytest.mark.parametrize("stage", [*CROPS, *SMALLER_STAGES])
+@pytest.mark.usefixtures("single_pass")
 def test_stage_is_charged_at_least_the_operations_that_pytorch_executes(stage):
     pooling_flops = {
         torch.ops.aten.avg_pool2d: lambda _, kernel, *__, out_shape, **___: (

@@ -84,6 +84,7 @@ def test_class_weights_scale_each_tile_of_the_mean_loss():
 
 
 @pytest.mark.parametrize(("name", "buffer_size"), [("conv_net", 0), ("conv_net_bn", 416)])
+@pytest.mark.usefixtures("single_pass")
 def test_conv_net_has_the_documented_size_and_the_operations_that_pytorch_counts(name, buffer_size):
     from torch.utils.flop_counter import FlopCounterMode
 
