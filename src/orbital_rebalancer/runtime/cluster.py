@@ -54,7 +54,11 @@ from orbital_rebalancer.runtime.topology import (
 )
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import LogUnavailableError, read_log_head
+from orbital_rebalancer.storage.commit_log import (
+    LogCorruptError,
+    LogUnavailableError,
+    read_log_head,
+)
 
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
@@ -122,7 +126,12 @@ def query_fingerprint(scenario: Scenario, deployment: Deployment, base: Fingerpr
 
     def query_log() -> bytes:
         with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
-            *_, limits = get_stopping_limits(scenario.training), *read_log_head(log).limits
+            limits = get_stopping_limits(scenario.training)
+            try:
+                *_, limits = limits, *read_log_head(log).limits
+            except LogCorruptError:
+                if log.get_length():  # Otherwise another host has moved or deleted it meanwhile.
+                    raise
             cluster_id = log.get_cluster_id()
             return encode(
                 base._replace(etcd_cluster_id=cluster_id, run_id=log.log_id, limits=limits)
