@@ -12,12 +12,14 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.log import Commit, decode_log_record
+from orbital_rebalancer.runs import cluster_run
 from orbital_rebalancer.runtime import cluster
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 ROUND_S = 34
 GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
+_write_forecast = cluster_run.write_forecast
 _run_hop = TimeService._run_hop
 _execute_effect = LeaderExecutor.execute_effect
 _hand_over_history = cluster.hand_over_history
@@ -74,6 +76,15 @@ def hand_over_gated_history(*arguments):
     _hand_over_history(*arguments)
 
 
+def write_gated_forecast(*arguments):
+    """While $GATE_FILE exists, the forecast's process does not end."""
+    while os.path.exists(os.environ["GATE_FILE"]):
+        time.sleep(0.05)
+    _write_forecast(*arguments)
+
+
+if "IS_FORECAST_GATED" in os.environ:
+    cluster_run.write_forecast = write_gated_forecast
 if "HANDOVER_GATE_FILE" in os.environ:
     cluster.hand_over_history = hand_over_gated_history
 if "HOP_GATE_FILE" in os.environ:

@@ -133,6 +133,13 @@ def test_returning_host_learns_a_fault_that_was_aimed_at_a_role(start_host, tmp_
     launchers[0].advance_to_epoch(4)
     assert list_events({"directory": launchers[0].directory}, "FaultInjected")
     returned = start_host(2, settings)
-    wait_until(lambda: not launchers[0].read_progress()["warnings"])
+
+    def has_returned():
+        return not launchers[0].read_progress()["warnings"]
+
+    wait_until(lambda: "Waiting for 3 hosts" in returned.read_stderr() or has_returned())
+    # The gate can block the coordinator's event loop, so the host may need further epochs to join.
+    while not has_returned():
+        launchers[0].advance_to_epoch(launchers[0].read_progress()["epoch"] + 1)
     launchers[0].wait()
     assert list_events({"directory": returned.directory}, "FaultInjected")

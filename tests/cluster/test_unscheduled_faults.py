@@ -113,7 +113,8 @@ def test_satellite_whose_pauses_are_each_below_the_timeout_is_restarted(start_ga
     assert [(node, cause[:11]) for node, cause in faults] == [("sat4", "was stopped")]
 
 
-def test_stopped_auxiliary_processes_change_nothing(start_gated_run, reference):
+def test_stopped_auxiliary_processes_change_nothing(start_gated_run, reference, monkeypatch):
+    monkeypatch.setenv("IS_FORECAST_GATED", "1")
     launcher = start_gated_run()
     endpoints = {launcher.find_coordinator(), *map(launcher.find_satellite, range(SATELLITE_COUNT))}
     for process in set(psutil.Process(launcher.process.pid).children()) - endpoints:
