@@ -82,3 +82,4 @@ The next run failed seed 8003909. The user extended a job, restored host 0 from 
 same extension. Both histories then had the same `Continuation`, so a host whose position was that entry appeared to agree with the new
 log. Only its history file showed a later entry, and that evidence is a mere count, which the new log soon exceeds. Teaching the simulated
 user to read the history would have passed the seed, and left that hole. A `Continuation` now has the random id of its author.
+All 10,000 seeds then passed.
