@@ -143,7 +143,9 @@ class Audit:
         if isinstance(record, Succession):
             self.require_valid(link.leader is not None, "P2 lease", len(self.payloads))
             self.counts[f"{record.cause}_succession_count"] += 1
-            return link._replace(leader=record.leader)
+            # Like the holder of a new lease, a rescuer starts from the version's model alone.
+            checksum = None if record.cause == "rescue" else link.checksum
+            return link._replace(leader=record.leader, checksum=checksum)
         if isinstance(record, Plan):
             self.require_valid(record.schedule.leader == link.leader, "P2 lease", record.epoch)
             if record.attempt == 0:
