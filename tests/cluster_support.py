@@ -133,8 +133,13 @@ class Launcher:
 
 def stop_launchers(launchers, signal_number):
     """Signal all launchers before a standby can take over, and wait for all their processes."""
+
+    def have_children():  # A launcher creates its history file before it forks them.
+        assert all(launcher.process.poll() is None for launcher in launchers)
+        return all(len(launcher.list_children()) > 1 for launcher in launchers)
+
+    wait_until(have_children)
     children = [launcher.list_children() for launcher in launchers]
-    assert min(map(len, children)) > 1
     for launcher in launchers:
         launcher.process.send_signal(signal_number)
     for launcher in launchers:
