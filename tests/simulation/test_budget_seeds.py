@@ -12,7 +12,6 @@ EXPECTED_COVERAGE = {
         f"seeds.{feature}"
         for feature in ("finish_infeasible", "finish_reached", "lost_round", "fork")
     ),
-    "allowance_loads",
 }
 
 

@@ -36,16 +36,11 @@ def compute_schedule_energy(energy: EnergyModel, schedule: Schedule) -> float:
     return sum_energy_wh(energy.build_loads(schedule.hops, schedule.build_compute_rows()))
 
 
-def compute_schedule_charge(energy: EnergyModel, schedule: Schedule) -> float:
-    """Return the most that the satellites may debit for schedule: its actions and allowances."""
-    return compute_schedule_energy(energy, schedule) + float(schedule.build_allowances_wh().sum())
-
-
 def require_budget(
     budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
 ) -> None:
     """Raise EnergyBudgetError if the job may have spent over budget_wh after schedule."""
-    needed_wh = compute_schedule_charge(world.energy, schedule)
+    needed_wh = compute_schedule_energy(world.energy, schedule)
     if budget_wh is not None and snapshot.spent_wh + needed_wh > budget_wh:
         error = EnergyBudgetError(budget_wh, snapshot.spent_wh, describe_epoch_need(needed_wh))
         error.transfer_deadline_s = schedule.deadline_s if len(schedule.transfers) else None

@@ -160,7 +160,6 @@ def admit_actions(
                 margin_wh=margin_wh,
                 margin_start_s=header.start_s,
                 compute_end_s=max(compute_ends_s),
-                allowance_loads=previous.allowance_loads if previous.epoch == tag.epoch else [],
             )
             return Debit(account, level_wh, admission, loads)
     return None
@@ -176,17 +175,13 @@ def _admit_repair(
     level_wh = next(iter(account.debits.values()))[0]
     debits = {**account.debits, header.plan_id: (level_wh, Admission.ALL)}
     extended = msgspec.structs.replace(account, term=tag.term, debits=debits)
-    debited = admit_further_loads(energy, extended, loads)
-    return None if debited is None else Debit(debited, level_wh, Admission.ALL, loads)
-
-
-def admit_further_loads(energy: EnergyModel, account: Account, loads: list[Load]) -> Account | None:
-    """Debit loads within the plan that account has debited last. None if they are unaffordable."""
-    debited = admit_loads(energy, account, "", sorted(loads), account.time_s)
+    if (debited := admit_loads(energy, extended, "", sorted(loads), account.time_s)) is None:
+        return None
     # Both fields serve the calls of the time service, and this debit belongs to a plan.
-    return debited and msgspec.structs.replace(
+    debited = msgspec.structs.replace(
         debited, clock_s=account.clock_s, load_starts_s=account.load_starts_s
     )
+    return Debit(debited, level_wh, Admission.ALL, loads)
 
 
 def _apply_lease_header(account: Account, lease: LeaseHeader, satellite: int) -> Account:

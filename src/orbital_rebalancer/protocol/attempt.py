@@ -57,10 +57,7 @@ def build_header(
             sample_count=state.sample_count,
         )
     interval_s = schedule.start_s, schedule.deadline_s
-    allowance_wh = 0.0 if plan.attempt else schedule.allowance_wh
-    return PlanHeader(
-        plan_id, base_hash, *interval_s, state.round_count, slot, round_header, lease, allowance_wh
-    )
+    return PlanHeader(plan_id, base_hash, *interval_s, state.round_count, slot, round_header, lease)
 
 
 def publish_plan(

@@ -11,7 +11,7 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.spending import (
     EnergyBudgetError,
-    compute_schedule_charge,
+    compute_schedule_energy,
     describe_epoch_need,
     describe_exhaustion,
 )
@@ -27,9 +27,9 @@ def _sum_energy_wh(loads: Iterable[ChargedLoad]) -> float:
 class EnergyMeter:
     """Follows the entries of all forks, in the order of the log.
 
-    An epoch is charged for all its actions and its whole allowance, until a commit with reports
-    settles it at Commit.energy_wh. A satellite's commit does so only once another entry extends
-    it, since a rewind could otherwise execute its plan again.
+    An epoch is charged for all its actions, until a commit with reports settles it at
+    Commit.energy_wh. A satellite's commit does so only once another entry extends it, since a
+    rewind could otherwise execute its plan again.
     """
 
     def __init__(self, energy: EnergyModel, budget_wh: float = math.inf) -> None:
@@ -46,7 +46,7 @@ class EnergyMeter:
         record = entry.record
         self._settle_commit(getattr(record, "previous_hash", b""))
         if isinstance(record, Plan):
-            charge_wh = compute_schedule_charge(self._energy, record.schedule)
+            charge_wh = compute_schedule_energy(self._energy, record.schedule)
             self._unsettled_wh[record.epoch] = self._unsettled_wh.get(record.epoch, 0.0) + charge_wh
             self.charged_wh += charge_wh
         elif isinstance(record, Charge):
@@ -72,7 +72,7 @@ class EnergyMeter:
         charged_wh = self.charged_wh
         if isinstance(record, Plan):
             charged_wh -= self._compute_refund_wh(record.previous_hash)
-            added_wh = compute_schedule_charge(self._energy, record.schedule)
+            added_wh = compute_schedule_energy(self._energy, record.schedule)
             need = describe_epoch_need(added_wh)
         elif isinstance(record, Charge):
             added_wh = _sum_energy_wh(record.loads) - self._charges_wh.get(record.key, 0.0)

@@ -177,26 +177,11 @@ class EpochOutcome:
         trajectory = energy.debit_loads(
             committed.levels_wh, committed.time_s, end_s, loads, prepaid
         )
-        charge = Charge(
+        return Charge(
             trajectory.end_levels_wh,
             trajectory.min_levels_wh,
             sum_energy_wh(loads),
             sum(map(sum_energy_wh, transfer_loads)),
-        )
-        return self._add_allowances(charge, end_s) if self.plans else charge
-
-    def _add_allowances(self, charge: Charge, end_s: float) -> Charge:
-        """Charge each satellite's allowance, less what its report states as unused."""
-        if not (schedule := self.plans[0].schedule).allowance_wh:
-            return charge
-        used_wh = dict(enumerate(schedule.build_allowances_wh().tolist()))
-        for satellite, report in self.total.reports.items():
-            used_wh[satellite] -= report.unused_allowance_wh
-        energy = self._energy
-        return charge._replace(
-            levels_wh=subtract_shortfalls(charge.levels_wh, used_wh, energy.get_floors(end_s)),
-            min_levels_wh=subtract_shortfalls(charge.min_levels_wh, used_wh, energy.reserve_wh),
-            energy_wh=charge.energy_wh + sum(used_wh.values()),
         )
 
     def _compute_final_charge(self, end_s: float) -> Charge:

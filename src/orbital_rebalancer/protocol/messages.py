@@ -76,8 +76,6 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     coordinator_slot: int
     round: RoundHeader = RoundHeader()
     lease: LeaseHeader | None = None
-    allowance_wh: float = 0.0
-    """See Schedule."""
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -161,7 +159,6 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     rival: Rival | None = None
     unlisted_copies: Ranges = []
     """Without an archive, the tiles that it holds although the plan does not list them."""
-    unused_allowance_wh: float = 0.0
     slow_rates: list[tuple[int, float]] = []
     """(peer, true rate over the planned one) of its slow links. Its processor has its own index."""
 

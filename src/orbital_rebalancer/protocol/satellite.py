@@ -30,7 +30,6 @@ from orbital_rebalancer.protocol.admission import (
     note_refusal,
     update_reservations,
 )
-from orbital_rebalancer.protocol.allowance import admit_allowance_load, compute_unused_allowance_wh
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
@@ -330,20 +329,6 @@ class SatelliteMachine:
         start_s = account.load_starts_s.get(key, max(time_s, account.compute_end_s))
         load = start_s, start_s + duration_s, energy.compute_w.item()
         return load if admit_loads(energy, account, key, [load], time_s) else None
-
-    def debit_allowance(self, execution: Execution, load: Load) -> Effects[bool]:
-        """Durably debit load from the plan's allowance, and return whether it may be drawn.
-
-        The report states the rest as unused, so this must precede it.
-        """
-        plan, energy = execution.plan, self._config.energy
-        assert self._account is not None, "the plan is debited"
-        account = admit_allowance_load(energy, self._account, plan.header, load)
-        if account is None or not (yield from self._save_account(account, load[0])):
-            return False
-        key = f"allowance {plan.tag.epoch} {account.allowance_loads.index(load)}"
-        yield Record(LoadDebited(self.satellite, key, [load]))
-        return True
 
     def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         is_plan_timeout = isinstance(event, HopTimeout) and event.kind == HopKind.BROADCAST
@@ -686,7 +671,6 @@ class SatelliteMachine:
             reclaimed=reclaimed,
             rival=find_rival(self._account, execution.plan.header.start_s),
             unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
-            unused_allowance_wh=compute_unused_allowance_wh(self._account, execution.plan.header),
             slow_rates=select_reported_rates(satellite, factors) if factors else [],
         )
 

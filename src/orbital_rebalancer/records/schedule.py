@@ -140,20 +140,6 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     strategy_search_s: float | None = None
     path_search_s: float | None = None
     """The start_s of the plans whose searches chose this strategy, and this successor."""
-    allowance_wh: float = 0.0
-    """What each acting satellite may debit for actions that are not listed here, until it reports.
-
-    It is charged in full, and the commit refunds what a report leaves unused. Amendments have none.
-    """
-
-    def build_allowances_wh(self) -> FloatArray:
-        """Return each satellite's allowance, which is 0 if the epoch has no part for it."""
-        allowances_wh = np.zeros(len(self.eligible))
-        if self.allowance_wh:
-            allowances_wh[self.hops["source"][self.hops["kind"] == HopKind.REDUCE]] = (
-                self.allowance_wh
-            )
-        return allowances_wh
 
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""

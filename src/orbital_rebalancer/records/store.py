@@ -185,8 +185,6 @@ class Account(msgspec.Struct, frozen=True, tag="account", omit_defaults=True):
     rival: Rival | None = None
     tick_end_s: float = 0.0
     """The deadline of the last epoch in which it served reservations without a plan."""
-    allowance_loads: list[tuple[float, float, float]] = []
-    """What it has debited from the Schedule.allowance_wh of epoch."""
 
 
 class Gauge(NamedTuple):

@@ -11,7 +11,6 @@ from orbital_rebalancer.records.history import (
     HostStopped,
 )
 from orbital_rebalancer.records.log import Continuation, Finish
-from orbital_rebalancer.simulation.allowance_users import AllowancePlanner
 from orbital_rebalancer.simulation.orbit_jobs import (
     AMPLE_BUDGET_WH,
     BUDGET_OVERRIDES,
@@ -26,7 +25,7 @@ BUDGET_FAULT_RATES = ORBIT_FAULT_RATES | {
     "relay_rollback": 0.001,
     "coordinator_kill": 0.4,  # per role_kill
 }
-ALLOWANCES_WH = 0.0, 0.005, 0.05
+MIN_LOSS_SHARES = 0.0, 0.5, 1.0
 TARGET_PROBABILITY = 0.3
 """The share of the seeds with a binding budget that reach the target, with surplus rounds."""
 
@@ -45,7 +44,9 @@ class BudgetSimulation(OrbitSimulation):
         self._is_accurate |= not self._is_ample and self.rng.random() < TARGET_PROBABILITY
 
     def _build_planner(self) -> EpochPlanner:
-        return AllowancePlanner(super()._build_planner(), self.rng.choice(ALLOWANCES_WH))
+        planner = super()._build_planner()
+        self._rotating_planner.min_loss_share = self.rng.choice(MIN_LOSS_SHARES)
+        return planner
 
     def _update_phase(self, step: int) -> bool:
         if self._is_extension_due:

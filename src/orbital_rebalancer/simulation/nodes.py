@@ -18,8 +18,8 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
     Timeout,
 )
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent, SegmentSynced
-from orbital_rebalancer.simulation.allowance_users import AllowanceSatellite
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.removal_audit import RemovalAudit
@@ -118,7 +118,7 @@ class SimulatedSatellite(SimulatedNode):
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
-        machine = AllowanceSatellite(config, store.account)
+        machine = SatelliteMachine(config, store.account)
         self._executor = SatelliteExecutor(
             machine, store, self, satellite, job.world.satellite_count, self.simulation.has_barrier
         )

@@ -143,6 +143,8 @@ class RotatingPlanner:
         self._ground_probability = 1 if is_led_by_ground else rng.choice([0, 0.5])
         self._reviews_strategy = rng.random() < review_probability
         self.settings: Settings = ()
+        self.min_loss_share = 0.0
+        """A lower bound on PlannerInput.loss_share, so that rounds get a repair window."""
         self.is_settling = False
         """Once set, the leader changes only when it has to."""
 
@@ -151,6 +153,7 @@ class RotatingPlanner:
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
         if snapshot.leader is not None and not self._reviews_strategy:
             snapshot = _skip_searches(snapshot, snapshot.leader)
+        snapshot = replace(snapshot, loss_share=max(snapshot.loss_share, self.min_loss_share))
         schedule = _schedule_epoch(self._job_index, self.settings, is_in_orbit, encode(snapshot))
         if schedule.successor is not None or not is_in_orbit:
             return schedule

@@ -90,7 +90,6 @@ def run_seed(seed: int) -> SeedResult:
     if seed >= FIRST_ORBIT_SEED:
         features = list_orbit_features((entry.payload for entry in entries), events)
         coverage.update(f"seeds.{feature}" for feature in features)
-    coverage["allowance_loads"] = check.counts.get("allowance_load_count", 0)
     coverage["examined_events"] = check.event_count
     digest = hashlib.sha256(encode([entries, events, stores])).hexdigest()
     return SeedResult(seed, error, check, coverage, digest)

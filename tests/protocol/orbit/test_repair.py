@@ -84,6 +84,22 @@ def test_repaired_round_gives_the_model_of_an_undisturbed_one(job):
     assert len({outcome.update_checksum for outcome in first_rounds}) == 1
 
 
+def test_repair_under_a_budget_is_charged_or_omitted(tmp_path):
+    def run_with_budget(budget_wh):
+        settings = {"training.horizon_s": 20, "training.energy_budget_wh": budget_wh}
+        cluster = run_lossy_job(build_mesh_job(tmp_path, **settings), [LINK_DROP])
+        assert get_violation_codes(cluster) == set()
+        return list_contributors(cluster)[:1]
+
+    low_wh, high_wh = 0.0, 2.0
+    assert run_with_budget(high_wh) == [[0, 1, 2, 3]]
+    for _ in range(12):  # bisect between a budget without a round and one with the repair
+        if (contributors := run_with_budget(budget_wh := (low_wh + high_wh) / 2)) == [[0, 1, 2]]:
+            break
+        low_wh, high_wh = (low_wh, budget_wh) if contributors else (budget_wh, high_wh)
+    assert contributors == [[0, 1, 2]]
+
+
 def test_sum_that_breaks_on_its_hop_is_collected_again(job):
     plan = next(item for item in list_records(run_lossy_job(job, []), Plan) if item.round)
     hops = plan.schedule.hops

@@ -29,10 +29,7 @@ LOSS_COST_RATIO = 0.6
 def size_repair_window(
     training: TrainingSettings, world: World, snapshot: PlannerInput, draft: RoundDraft
 ) -> float:
-    """Return the duration of the window, or 0 if the expected loss costs less.
-
-    Under a budget, the leader could not tell in advance whether it can afford the repair.
-    """
+    """Return the duration of the window, or 0 if the expected loss costs less."""
     if snapshot.leader is None or not (snapshot.loss_share and len(draft.training)):
         return 0.0
     hops, deadline_s = draft.forest.hops, draft.forest.deadline_s
@@ -44,7 +41,7 @@ def size_repair_window(
         deadline_s - snapshot.time_s
     )
     is_in_time = deadline_s + window_s <= min(training.horizon_s, world.contacts.end_s)
-    return window_s if is_worthwhile and is_in_time and training.energy_budget_wh is None else 0.0
+    return window_s if is_worthwhile and is_in_time else 0.0
 
 
 def shift_deadline(draft: RoundDraft, delay_s: float) -> RoundDraft:

@@ -363,7 +363,10 @@ class OrbitLeader:
         )
         if is_observed := bool(outcome.total.reports) or not missed_hops:
             outcome.add_missed_hops(missed_hops or [])
-            yield from repair_round(replica, self._server, outcome, tag.term, header, entries[1:])
+            withheld_wh = self._outbox.spending.estimate_withheld_wh()
+            yield from repair_round(
+                replica, self._server, outcome, tag.term, header, entries[1:], withheld_wh
+            )
         if not (yield AdvanceTime(schedule.deadline_s)):
             yield AskService(DeadlineRequest())
             return None

@@ -40,10 +40,12 @@ def repair_round(
     term: int,
     header: PlanHeader,
     journaled: list[bytes],
+    withheld_wh: float,
 ) -> Effects[None]:
     """Amend the plan of outcome and header, if its round has lost updates and has a window.
 
     journaled holds the entries that an interrupted execution has appended after that plan.
+    withheld_wh is the part of training.energy_budget_wh that is unavailable, beyond the chain's.
     """
     outcome.measure_loss_share()
     window_s = find_repair_window(outcome.plans[0].schedule)
@@ -51,13 +53,13 @@ def repair_round(
         return
     if journaled:
         payload = journaled[0]
-    elif amendment := (yield from _plan_amendment(replica, outcome, *window_s)):
+    elif amendment := (yield from _plan_amendment(replica, outcome, *window_s, withheld_wh)):
         payload = encode(amendment)
     else:
         return
     if isinstance(plan := decode_log_record(payload), Plan):
         append_entry(replica, payload)
-        header = replace(header, plan_id=replica.head_hash[:HASH_PREFIX_BYTES], allowance_wh=0.0)
+        header = replace(header, plan_id=replica.head_hash[:HASH_PREFIX_BYTES])
         tag = Tag(term, plan.epoch, plan.attempt)
         request = calls.AttemptRequest(payload, plan.schedule.hops[:0], [])
         answer: calls.Confirmation = yield calls.AskService(request)
@@ -69,7 +71,7 @@ def repair_round(
 
 
 def _plan_amendment(
-    replica: Replica, outcome: EpochOutcome, start_s: float, end_s: float
+    replica: Replica, outcome: EpochOutcome, start_s: float, end_s: float, withheld_wh: float
 ) -> Effects[Plan | None]:
     plan, targets = outcome.plans[0], outcome.find_amendment_targets()
     if not targets.any():
@@ -81,6 +83,7 @@ def _plan_amendment(
         snapshot,
         time_s=start_s,
         repair_end_s=end_s,
+        spent_wh=snapshot.spent_wh + withheld_wh,
         leader=plan.schedule.leader,
         unconfirmed=tuple(np.flatnonzero(~outcome.get_reported()).tolist()),
         failed_links=(*snapshot.failed_links, *hops[["source", "target"]].tolist()),

@@ -52,6 +52,12 @@ class SpendingEstimate:
         reserve_wh = FINAL_REPORT_COUNT * report_wh + MESSAGE_BUDGET_SHARE * self.budget_wh
         return reserve_wh + self._tenure.standby_wh
 
+    def estimate_withheld_wh(self) -> float:
+        """Return the reserve, and what is spent besides the chain's spent_wh."""
+        if not self.has_budget:
+            return 0.0
+        return self.spent_wh - self._replica.state.spent_wh + self.estimate_reserve_wh()
+
     def can_afford(self, energy_wh: float) -> bool:
         """Whether the reserve remains after energy_wh."""
         if not self.has_budget:
