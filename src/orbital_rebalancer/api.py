@@ -14,6 +14,7 @@ from orbital_rebalancer.api_results import (
     RunResult,
     SweepResult,
 )
+from orbital_rebalancer.base.durations import parse_duration
 from orbital_rebalancer.base.engines import Engine, parse_engine, require_supported_log
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.compat.conversion.relocation import read_run_scenario
@@ -172,6 +173,7 @@ def compare(
     *,
     algorithms: Sequence[str] = (),
     accuracies: Iterable[float] = (),
+    times: Iterable[float | str] | float | str = (),
     vary_start_time: bool = True,
     output: Path | str | None = None,
     job_count: int | None = None,
@@ -180,14 +182,27 @@ def compare(
 ) -> CompareResult:
     """Run each policy or variant with each algorithm on each seed. The first is the reference.
 
-    With neither policies nor algorithms, this compares planned, none and full.
+    With neither policies nor algorithms, this compares planned, none and full. With times, in
+    seconds or as text such as "6h", it compares the accuracies at these mission times.
     """
     names = _parse_list("policies", policies, str)
     algorithms = _parse_list("algorithms", algorithms, str)
     accuracies = _parse_list("accuracies", accuracies, float)
+    times = times.split(",") if isinstance(times, str) else times
+    times_s = [
+        parse_duration("times", str(time))
+        for time in (times if isinstance(times, Iterable) else [times])
+    ]
     options = _build_options(output, job_count, keep_runs, engine)
     summary = run_comparison(
-        _resolve_scenario(scenario), names, seeds, accuracies, vary_start_time, options, algorithms
+        _resolve_scenario(scenario),
+        names,
+        seeds,
+        accuracies,
+        vary_start_time,
+        options,
+        algorithms,
+        times_s,
     )
     return CompareResult(summary["directory"], summary["status_counts"], summary)
 

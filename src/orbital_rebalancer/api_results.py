@@ -151,3 +151,8 @@ class CompareResult(SweepResult):
     def ratios(self) -> "DataFrame":
         """One row per policy and accuracy, as in ratios.csv."""
         return _build_frame(self.summary["ratios"])
+
+    @property
+    def accuracies(self) -> "DataFrame":
+        """With a fixed duration: one row per policy and mission time, as in accuracies.csv."""
+        return _build_frame(self.summary["accuracies"])

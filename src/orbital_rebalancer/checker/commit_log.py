@@ -440,6 +440,8 @@ class LogReplay:
             self.target_version = self.target_version or self.versions[-1]
 
     def _has_met_target(self) -> bool:
+        if self._settings.has_fixed_duration:
+            return False
         return len(self.versions) >= TARGET_VERSION_COUNT and all(
             version.model.accuracy >= self._settings.target_accuracy
             and version.model.recalls.min() >= (self._settings.target_class_recall or 0)

@@ -359,7 +359,8 @@ def check_summary(
                     f"{debits.min_margin_wh}",
                 )
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
-        candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
+        is_best = finish.status in ("plateau", "diverged") or scenario.training.has_fixed_duration
+        candidates = models if is_best else models[-1:]
         model = max(candidates, key=lambda candidate: candidate.accuracy)
         expected |= {"validation_accuracy": model.accuracy, "model_version": model.version}
         if model.files.model and f"-{summary.get('model_sha256')}." not in model.files.model:

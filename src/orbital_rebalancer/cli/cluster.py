@@ -68,6 +68,6 @@ def launch_cluster(
         if is_new:
             require_host_resources(inputs, directory.root, len(host_names))
         print_settings(inputs)
-        with display_progress(scenario.training.target_accuracy) as on_progress:
+        with display_progress(scenario.training) as on_progress:
             summary = launch_host(inputs, directory.root, options, secret, on_progress)
     finish_run(output, summary, check, as_json)

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from orbital_rebalancer.base.durations import parse_duration
 from orbital_rebalancer.base.engines import parse_engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.options import (
@@ -109,6 +110,10 @@ def compare_policies(
     accuracies: Annotated[
         str, typer.Option(metavar="0.75,0.83", help="Also compare the times to these accuracies.")
     ] = "",
+    times: Annotated[
+        str,
+        typer.Option(metavar="6h,24h", help="Compare the accuracies at these mission times."),
+    ] = "",
     assignments: SetOption = None,
     variants: VariantOption = None,
     seed: SeedOption = None,
@@ -125,6 +130,7 @@ def compare_policies(
         accuracy_values = [float(text) for text in accuracies.split(",") if text.strip()]
     except ValueError as error:
         raise InputError(f"--accuracies {accuracies!r}: expected numbers.") from error
+    times_s = [parse_duration("--times", text) for text in times.split(",") if text.strip()]
 
     from orbital_rebalancer.experiments.compare import run_comparison
     from orbital_rebalancer.scenario.loader import load_scenario, remove_variant_keys
@@ -142,9 +148,12 @@ def compare_policies(
         not fixed_start,
         _build_options(output, jobs, shard, keep_runs, engine, overrides),
         [name.strip() for name in algorithms.split(",") if algorithms],
+        times_s,
     )
     if as_json:
         print_json(comparison)
+    elif comparison["accuracies"]:
+        _print_accuracies(comparison)
     else:
         _print_comparison(comparison)
     _finish_grid(comparison)
@@ -244,11 +253,50 @@ def _describe_result(result: "CellResult") -> str:
     detail = result.summary.get("reason", "")
     if result.status == "reached":
         detail = f"{result.summary['mission_time_s']:,.0f} s"
+        if result.cell.scenario.training.has_fixed_duration:
+            detail += f", test accuracy {result.summary['test_accuracy']:.3f}"
     elif (
         time_s := result.summary.get("predicted_mission_time_s")
     ) and result.status == "predicted":
         detail = f"{time_s:,.0f} s"
     return f"{format_labels(result.cell.labels)}: {result.status}, {detail}"
+
+
+def _print_accuracies(comparison: dict[str, Any]) -> None:
+    def format_mean(row: dict[str, Any], key: str, sign: str = "") -> tuple[str | None, ...]:
+        value, low, high = (row[key + suffix] for suffix in ("", "_low", "_high"))
+        return (
+            None if value is None else f"{100 * value:{sign}.2f}",
+            None if low == high else f"{100 * low:{sign}.2f} to {100 * high:{sign}.2f}",
+        )
+
+    print_table(
+        (
+            "time (s)",
+            "policy",
+            "runs",
+            "test accuracy (%)",
+            "95% interval",
+            "difference",
+            "95% interval",
+        ),
+        (
+            (
+                row["mission_time_s"],
+                row["policy"],
+                row["run_count"],
+                *format_mean(row, "test_accuracy"),
+                *format_mean(row, "difference", "+"),
+            )
+            for row in comparison["accuracies"]
+        ),
+    )
+    print(f"\n{comparison['conclusion']}")
+    print(
+        "Each accuracy is that of the model with the best validation accuracy until then.\n"
+        f"A difference is the row's accuracy minus that of {comparison['reference']} on the same "
+        "seeds."
+    )
 
 
 def _print_comparison(comparison: dict[str, Any]) -> None:

@@ -14,11 +14,13 @@ from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 from orbital_rebalancer.cli.output import print_message
 from orbital_rebalancer.runs.run import Progress
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 PLAIN_LINE_INTERVAL_S = 1.0
 
 
-def describe_progress(progress: Progress, target_accuracy: float) -> str:
+def describe_progress(progress: Progress, training: TrainingSettings) -> str:
+    target = "" if training.has_fixed_duration else f"/{training.target_accuracy:g}"
     accuracy = "-" if progress.accuracy is None else f"{progress.accuracy:.3f}"
     silent = f"  silent {progress.silent_count}" if progress.silent_count else ""
     missing = f"  missing {progress.missing_tile_count:,}" if progress.missing_tile_count else ""
@@ -28,13 +30,13 @@ def describe_progress(progress: Progress, target_accuracy: float) -> str:
     return (
         f"round {progress.round_count}  {leader if is_orbit else ''}"
         f"mission time {progress.mission_time_s:,.0f} s{format_hours(progress.mission_time_s)}  "
-        f"accuracy {accuracy}/{target_accuracy:g}  moved {progress.moved_tile_count:,}{silent}"
+        f"accuracy {accuracy}{target}  moved {progress.moved_tile_count:,}{silent}"
         f"{missing}{warnings}"
     )
 
 
 @contextmanager
-def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], None]]:
+def display_progress(training: TrainingSettings) -> Iterator[Callable[[Progress], None]]:
     """Yield the on_progress callback. The display has no thread, so the caller may fork."""
     if not sys.stderr.isatty():
         next_line_s = 0.0
@@ -46,7 +48,7 @@ def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], No
             if time.monotonic() >= next_line_s or progress.warnings != warnings:
                 warnings = progress.warnings
                 next_line_s = time.monotonic() + PLAIN_LINE_INTERVAL_S
-                print_message(describe_progress(progress, target_accuracy))
+                print_message(describe_progress(progress, training))
 
         yield print_line
         return
@@ -65,8 +67,10 @@ def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], No
             nonlocal latest_line
             HEARTBEAT.record_output()
             line = Table.grid(padding=(0, 2))
-            bar = ProgressBar(target_accuracy, progress.accuracy or 0, width=16)
-            line.add_row(bar, describe_progress(progress, target_accuracy))
+            bar = ProgressBar(training.target_accuracy, progress.accuracy or 0, width=16)
+            if training.has_fixed_duration:
+                bar.update(progress.mission_time_s, training.horizon_s)
+            line.add_row(bar, describe_progress(progress, training))
             live.update(line, refresh=True)
             latest_line = line
 

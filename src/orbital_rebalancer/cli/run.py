@@ -33,6 +33,7 @@ from orbital_rebalancer.cli.output import (
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
 from orbital_rebalancer.runs.class_recalls import list_recall_warnings
+from orbital_rebalancer.runs.objective import has_fixed_duration, is_successful
 
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
@@ -75,7 +76,7 @@ def run_job(
             directory = output or choose_run_directory(name)
         print_settings(inputs)
         print_message(f"Output: {directory}")
-        with display_progress(scenario.training.target_accuracy) as on_progress:
+        with display_progress(scenario.training) as on_progress:
             summary = run_scenario(inputs, convert_path(directory), on_progress, engine)
     finish_run(directory, summary, check, as_json)
 
@@ -109,7 +110,7 @@ def resume_job(
     path, secret_file = directory.absolute(), secret_file and secret_file.absolute()
     with (
         isolate_user_code(),
-        display_progress(scenario.training.target_accuracy) as on_progress,
+        display_progress(scenario.training) as on_progress,
     ):
         summary = convert_and_resume(path, on_progress, assignments or (), finish, secret_file)
     finish_run(directory, summary, check, as_json)
@@ -122,11 +123,14 @@ def print_settings(inputs: "Inputs") -> None:
 
     scenario, world = inputs.scenario, inputs.world
     training, keys = scenario.training, get_keys()
+    goal = f"target {training.target_accuracy:g}"
+    if training.has_fixed_duration:
+        goal = f"duration {training.horizon_s:,.0f} s"
     print_message(
         f"{world.satellite_count:,} satellites, {len(world.node_names) - world.satellite_count} "
         f"ground stations, {inputs.label_counts.sum():,} tiles from {scenario.data.source}\n"
         f"Policy {scenario.planner.policy}, model {training.model}, samples per round "
-        f"{training.samples_per_round}, target {training.target_accuracy:g}, seed {scenario.seed}"
+        f"{training.samples_per_round}, {goal}, seed {scenario.seed}"
     )
     changes = [
         f"  {name} = {format_value(value)}"
@@ -165,8 +169,9 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     print_warnings(list_recall_warnings(summary))
     if result.get("violations"):
         raise typer.Exit(EXIT_FAILURE)
-    if not summary["reached_target"]:
-        print_message(f"Stopped without reaching the target: {summary['reason']}")
+    if not is_successful(summary):
+        goal = "horizon" if has_fixed_duration(summary) else "target"
+        print_message(f"Stopped without reaching the {goal}: {summary['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
     if missing_count := sum(summary["missing_tile_counts"].values()):
         print_message(

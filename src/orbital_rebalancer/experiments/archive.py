@@ -15,7 +15,8 @@ from orbital_rebalancer.runs.status import get_cell_lock_path
 RESULTS_FILE = "results.csv"
 RATIOS_FILE = "ratios.csv"
 COMPARISON_FILE = "comparison.json"
-TABLE_NAMES = (RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE)
+ACCURACIES_FILE = "accuracies.csv"
+TABLE_NAMES = (RESULTS_FILE, RATIOS_FILE, ACCURACIES_FILE, COMPARISON_FILE)
 
 
 def get_grid_lock_path(directory: Path) -> Path:

@@ -56,6 +56,7 @@ def calibrate(
         if path.exists():
             raise InputError(f"{path} exists, and is never overwritten")
     scenario = replace(scenario, planner=replace(scenario.planner, calibration=None))
+    scenario = replace(scenario, training=replace(scenario.training, objective="time"))
     inputs = load_inputs(scenario)
     trainer = inputs.trainer
     layout = trainer.model.layout

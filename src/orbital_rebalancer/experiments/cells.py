@@ -20,8 +20,10 @@ from orbital_rebalancer.experiments.read_files import (
     record_read_files,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.best_versions import BEST_VERSIONS_FILE
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
 from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.runs.objective import is_successful
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.runs.status import get_cell_lock_path, is_cell_resumed
@@ -29,7 +31,7 @@ from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 
 KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")
-EDITABLE_FILES = ("rounds.csv", "transfers.csv", "model.safetensors")
+EDITABLE_FILES = ("rounds.csv", "transfers.csv", BEST_VERSIONS_FILE, "model.safetensors")
 
 
 class DisturbedRunError(RuntimeError):
@@ -157,7 +159,7 @@ def _run_and_check(scenario: Scenario, directory: Path, engine: Engine | None) -
     finally:
         sys.path[:] = import_path  # The fingerprint covers no directory that user code adds.
     check = build_check_report(directory)
-    status = "reached" if summary["reached_target"] else "missed"
+    status = "reached" if is_successful(summary) else "missed"
     if check["violations"]:
         status = "violated"
     elif fault_count := summary["unscheduled_fault_count"]:

@@ -6,8 +6,11 @@ from typing import Any
 
 import numpy as np
 
+from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.experiments.accuracy_table import compare_accuracies, fix_durations
 from orbital_rebalancer.experiments.archive import (
+    ACCURACIES_FILE,
     COMPARISON_FILE,
     RATIOS_FILE,
     RESULTS_FILE,
@@ -63,6 +66,7 @@ def run_comparison(
     vary_start_time: bool = True,
     options: GridOptions | None = None,
     algorithms: Sequence[str] = (),
+    times_s: Iterable[float] = (),
 ) -> dict[str, Any]:
     """Run each policy or variant in names on each seed. The first name is the reference.
 
@@ -70,22 +74,26 @@ def run_comparison(
     with the scenario's own policy.
 
     Times to accuracies below the target are read from the same runs. A higher accuracy gets runs
-    of its own, because the target changes what the planner does.
+    of its own, because the target changes what the planner does. With times_s, or if the jobs have
+    a fixed duration, their accuracies are compared instead of their times.
     """
-    settings = _list_settings(scenario, names, algorithms)
+    settings, times_s = fix_durations(_list_settings(scenario, names, algorithms), times_s)
     names = list(settings)
     seed_values, other_accuracies = parse_seeds(seeds), sorted(set(accuracies))
     if not all(0 < accuracy <= 1 for accuracy in other_accuracies):
         raise InputError(f"accuracies {other_accuracies}: expected numbers > 0 and <= 1.")
+    if times_s and other_accuracies:
+        raise InputError("accuracies need a target, which a comparison at fixed times lacks.")
     require_cell_count(len(names) * len(seed_values))
     cells = []
     for name, setting in settings.items():
         target = setting.training.target_accuracy
         for accuracy in [target, *(value for value in other_accuracies if value > target)]:
             targeted = apply_overrides(setting, {"training.target_accuracy": accuracy})
+            target_label = {} if times_s else {"target_accuracy": accuracy}
             cells += [
                 Cell(
-                    {"policy": name, "target_accuracy": accuracy, "seed": seed},
+                    {"policy": name, **target_label, "seed": seed},
                     apply_seed(targeted, seed, vary_start_time),
                 )
                 for seed in seed_values
@@ -94,13 +102,20 @@ def run_comparison(
         "comparison", scenario, cells, options or GridOptions(), TABLE_NAMES
     )
     rows = [build_result_row(result) for result in results]
-    ratios = [
-        row
-        for accuracy in [None, *other_accuracies]
-        for row in compute_ratios(results, names, accuracy)
-        if accuracy != _get_lowest_target(results, row["policy"])
-    ]
-    ranking = rank_comparison(rows, [cell.scenario.training for cell in cells])
+    ratios, accuracy_rows, conclusions = [], [], []
+    for time_s in times_s:
+        time_rows, winners, conclusion = compare_accuracies(results, names, time_s)
+        accuracy_rows += time_rows
+        conclusions.append(f"At {time_s:,.0f} s{format_hours(time_s)}: {conclusion}")
+    if not times_s:
+        ratios = [
+            row
+            for accuracy in [None, *other_accuracies]
+            for row in compute_ratios(results, names, accuracy)
+            if accuracy != _get_lowest_target(results, row["policy"])
+        ]
+        winners, *texts = rank_comparison(rows, [cell.scenario.training for cell in cells])
+        conclusions.append(" ".join(texts))
     comparison = {
         "format_version": FORMAT_VERSION,
         "directory": directory,
@@ -108,16 +123,19 @@ def run_comparison(
         "seeds": seed_values,
         "confidence": CONFIDENCE,
         "status_counts": count_statuses(rows),
-        "winners": ranking.winners,
-        "conclusion": f"{ranking.headline} {ranking.explanation}",
+        "winners": winners,
+        "conclusion": "\n".join(conclusions),
         "warnings": list_warnings(results),
         "ratios": ratios,
+        "accuracies": accuracy_rows,
         "runs": rows,
     }
     with lock_grid(directory):
         write_manifest("comparison", directory, results, TABLE_NAMES)
         write_rows(directory / RESULTS_FILE, rows)
-        write_rows(directory / RATIOS_FILE, ratios)
+        write_rows(
+            directory / (ACCURACIES_FILE if times_s else RATIOS_FILE), accuracy_rows or ratios
+        )
         with write_output(directory / COMPARISON_FILE) as temporary_path:
             temporary_path.write_text(format_json(comparison), encoding="utf-8")
     return comparison

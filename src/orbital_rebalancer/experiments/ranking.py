@@ -4,7 +4,12 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from orbital_rebalancer.experiments.grid_table import Row, format_axis_value
-from orbital_rebalancer.experiments.statistics import CONFIDENCE, compute_geometric_mean
+from orbital_rebalancer.experiments.statistics import (
+    CONFIDENCE,
+    compute_geometric_mean,
+    compute_mean,
+)
+from orbital_rebalancer.runs.objective import has_fixed_duration
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 COUNTED_STATUSES = ("reached", "missed", "infeasible")
@@ -28,6 +33,7 @@ class Ranking(NamedTuple):
 
 
 DIFFERENT_TARGETS_RANKING = Ranking([], "No winner.", "The settings have different targets.")
+_UNPAIRED_RANKING = Ranking([], "No winner.", "There are no paired runs to compare.")
 
 
 def rank_comparison(rows: Sequence[Row], trainings: Sequence[TrainingSettings] = ()) -> Ranking:
@@ -35,11 +41,14 @@ def rank_comparison(rows: Sequence[Row], trainings: Sequence[TrainingSettings] =
 
     trainings holds the settings of the runs, which must have one target_class_recall.
     """
-    if len({training.target_class_recall or 0 for training in trainings}) > 1:
+    if (
+        len({training.has_recall_target and training.target_class_recall for training in trainings})
+        > 1
+    ):
         return DIFFERENT_TARGETS_RANKING
     names = dict.fromkeys(row["policy"] for row in rows)
-    for target in sorted({row["target_accuracy"] for row in rows}):
-        runs = [row for row in rows if row["target_accuracy"] == target]
+    for target in sorted({row.get("target_accuracy", 0) for row in rows}):
+        runs = [row for row in rows if row.get("target_accuracy", 0) == target]
         settings = {name: [row for row in runs if row["policy"] == name] for name in names}
         if all(settings.values()):
             return rank_settings(settings)
@@ -70,7 +79,26 @@ def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
     Fewer missed targets win. Among equals, the lowest geometric mean on the seeds that none of
     them missed wins. It ties with a name whose time is equal on every seed, and the result is
     undecided if the paired confidence interval of another name includes a ratio of 1.
+    Jobs with a fixed duration are ranked by the test accuracy of their models instead.
     """
+    finished = {
+        name: [row for row in rows if row.get("test_accuracy") is not None]
+        for name, rows in settings.items()
+    }
+    durations = {has_fixed_duration(row) for rows in finished.values() for row in rows}
+    if len(durations) > 1:
+        return Ranking([], "No winner.", "The settings have different objectives.")
+    if any(durations):
+        return rank_accuracies(
+            {
+                name: {
+                    row["seed"]: row["test_accuracy"]
+                    for row in rows
+                    if row["status"] in COUNTED_STATUSES
+                }
+                for name, rows in finished.items()
+            }
+        )
     times = {
         name: {
             row["seed"]: Measurement(row.get("mission_time_s", 0.0), row["status"] != "reached")
@@ -81,7 +109,7 @@ def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
     }
     seeds: set[int] = set.intersection(*map(set, times.values()))
     if len(times) < 2 or not seeds:
-        return Ranking([], "No winner.", "There are no paired runs to compare.")
+        return _UNPAIRED_RANKING
     misses = {name: sum(times[name][seed].is_missed for seed in seeds) for name in times}
     if min(misses.values()) == len(seeds):
         return Ranking([], "No winner.", "No run reached the target.")
@@ -118,15 +146,49 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
     ratio = ratios[rival]
     digit_count = 5 if 1 < (ratio.value or 1) < 1.005 else 2  # A difference must not print as 1.00.
     text = f"{rival} took {ratio.value:.{digit_count}f} times as long as {best}"
-    if ratio.low is None:
+    interval = None
+    if ratio.low is not None:
+        interval = f"{ratio.low:.{digit_count}f} to {ratio.high:.{digit_count}f}"
+    return _build_ranking(times_s, best, tied, text, interval)
+
+
+def rank_accuracies(accuracies: Mapping[str, Mapping[int, float]]) -> Ranking:
+    """Rank each name's test accuracies, on the seeds that all names have. Ties are as for times."""
+    seeds = sorted(set.intersection(*map(set, accuracies.values())))
+    if len(accuracies) < 2 or not seeds:
+        return _UNPAIRED_RANKING
+    values = {name: [by_seed[seed] for seed in seeds] for name, by_seed in accuracies.items()}
+    best, *others = sorted(values, key=lambda name: -sum(values[name]))
+    gaps = {
+        name: compute_mean(
+            [100 * (high - low) for high, low in zip(values[best], values[name], strict=True)],
+            (-100, 100),
+        )
+        for name in others
+    }
+    tied = [
+        name
+        for name, gap in gaps.items()
+        if values[name] == values[best] or (gap.low is not None and gap.low <= 0)
+    ]
+    gap = gaps[rival := (tied or others)[0]]
+    text = f"The test accuracy of {rival} is {gap.value:.2f} points below that of {best}"
+    interval = None if gap.low is None else f"{gap.low:.2f} to {gap.high:.2f}"
+    return _build_ranking(values, best, tied, text, interval)
+
+
+def _build_ranking(
+    values: Mapping[str, list[float]], best: str, tied: list[str], text: str, interval: str | None
+) -> Ranking:
+    """text compares best with its closest rival, and interval belongs to its figure."""
+    if interval is None:
         text += ". One seed gives no confidence interval, and others may change the order."
         headline = f"{best} wins on this seed."
     else:
-        interval = f"{ratio.low:.{digit_count}f} to {ratio.high:.{digit_count}f}"
         text += f" ({CONFIDENCE:.0%} interval: {interval})."
         headline = f"{best} wins."
     if tied:
-        is_equal = all(times_s[name] == times_s[best] for name in tied)
+        is_equal = all(values[name] == values[best] for name in tied)
         headline = f"{'A tie' if is_equal else 'Undecided'} between {_join_names([best, *tied])}."
         text += "" if is_equal else " More seeds may decide it."
     return Ranking([best, *tied], headline, text)

@@ -141,6 +141,9 @@ class Planner:
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
         state = restore_state(snapshot, predictor, target := get_effective_target(self._training))
+        if self._training.has_fixed_duration:
+            time_ratio = self._training.horizon_s / max(snapshot.time_s, 1e-9)
+            target = state.stage_progress.expect_accuracy(time_ratio)
         select_stage(
             snapshot, state, self.strategy.stages, target, self.profile.calibration, predictor
         )
@@ -259,7 +262,7 @@ class Planner:
         if probes := self._schedule_probes(snapshot, state, draft):
             return replace(probes, start_s=start_s)
         if len(draft.training):
-            state.record_round(draft, snapshot, self._training.target_accuracy)
+            state.record_round(draft, snapshot, self._training.planned_accuracy)
             record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
         state.silent_count = int(snapshot.silent.sum())
 
@@ -461,10 +464,10 @@ class Planner:
         after = replace(state, predicted_rounds=draft.predicted_rounds)
         is_sampled = (draft.sample_totals @ snapshot.held_counts)[snapshot.held_counts.any(0)] > 0
         if snapshot.leader is None or not state.path.stock_count or state.overrun > 1:
-            after.record_round(draft, snapshot, self._training.target_accuracy)
+            after.record_round(draft, snapshot, self._training.planned_accuracy)
         elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
             return True
-        elif self._training.target_class_recall and _is_at_class_limit(snapshot, state, draft):
+        elif self._training.has_recall_target and _is_at_class_limit(snapshot, state, draft):
             return True  # Further rounds would use up the cheap stages, and suppress that class.
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")

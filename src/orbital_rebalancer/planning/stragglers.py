@@ -32,13 +32,9 @@ def find_omitted_classes(
     The target may need them after all. So there are none once the job has overrun its predicted
     rounds, or has taken STRAGGLER_RATIO times those of a job with every class.
     """
-    max_absent_share = 1 - training.target_accuracy / MAX_RECALL
+    max_absent_share = 1 - training.planned_accuracy / MAX_RECALL
     class_count = snapshot.held_counts.shape[1]
-    if (
-        max_absent_share < 1 / class_count - 1e-9
-        or state.overrun > 1
-        or training.target_class_recall
-    ):
+    if max_absent_share < 1 / class_count - 1e-9 or state.overrun > 1 or training.has_recall_target:
         return np.zeros(class_count, bool)
     counts, max_s = snapshot.held_counts, STRAGGLER_RATIO * state.decision.outcome.round_s
     sample_s = compute_work(option.demand.cost, 1) / world.tiles_per_s

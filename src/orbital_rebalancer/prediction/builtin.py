@@ -79,6 +79,6 @@ def build_builtin_predictor(
         constants,
         get_step_sample_count(recipe),
         error_model,
-        has_recall_target=bool(scenario.training.target_class_recall),
+        has_recall_target=scenario.training.has_recall_target,
         region_map=RegionMap(profile.regions, layout.class_count) if profile.regions else None,
     )

@@ -89,7 +89,9 @@ def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibr
         (
             "training.target_accuracy",
             calibration.target_accuracy,
-            scenario.training.target_accuracy,
+            calibration.target_accuracy  # Any level serves a job without a target.
+            if scenario.training.has_fixed_duration
+            else scenario.training.target_accuracy,
         ),
         ("the class count", calibration.class_count, class_count),
     ):

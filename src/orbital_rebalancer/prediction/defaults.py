@@ -99,7 +99,7 @@ def get_min_sample_count(recipe: Recipe) -> int:
 def get_effective_target(training: TrainingSettings) -> float:
     """Return the accuracy at which both target_accuracy and target_class_recall are expected."""
     recall = training.target_class_recall
-    return max(training.target_accuracy, 1 - (1 - recall) / WORST_ERROR_RATIO if recall else 0)
+    return max(training.planned_accuracy, 1 - (1 - recall) / WORST_ERROR_RATIO if recall else 0)
 
 
 def compute_covariates(

@@ -32,6 +32,8 @@ def explain_unreachable_target(
 ) -> str | None:
     """Return why no policy reaches the target, or None if nothing is known against it."""
     training, is_held = scenario.training, label_counts.any(axis=0)
+    if training.has_fixed_duration:
+        return None
     target = f"training.target_accuracy = {training.target_accuracy:g} is not reachable"
     holdings = f"the satellites hold {is_held.sum()} of the {is_held.size} classes"
     if training.target_accuracy > is_held.mean():

@@ -187,6 +187,8 @@ class StoppingRule:
 
     def _add_version(self, model: ModelVersion, reported: BoolArray) -> None:
         """reported holds the satellites whose last report is as recent as model."""
+        if self._settings.has_fixed_duration:
+            return
         committed = self._committed
         margins = self._list_margins(TARGET_STREAK)
         if not find_target_round(margin >= 0 for margin in margins):
@@ -246,8 +248,13 @@ class StoppingRule:
     def _build_horizon_stop(self) -> Stop:
         committed, reason = self._committed, f"training.horizon_s = {self._settings.horizon_s:g}"
         if not self.is_restoring:
+            result = (
+                "trained until"
+                if self._settings.has_fixed_duration
+                else "target not reached within"
+            )
             reason = (
-                f"target not reached within {reason}: {np.count_nonzero(committed.silent)} "
+                f"{result} {reason}: {np.count_nonzero(committed.silent)} "
                 f"silent satellites, {self._count_missing_tiles()} missing tiles"
             )
         return self.build_stop("horizon", reason)

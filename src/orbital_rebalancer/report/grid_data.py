@@ -38,7 +38,9 @@ class GridRun(NamedTuple):
 
     @property
     def target_accuracy(self) -> float | None:
-        return self.scenario.training.target_accuracy if self.scenario else None
+        if self.scenario is None or self.scenario.training.has_fixed_duration:
+            return None
+        return self.scenario.training.target_accuracy
 
 
 def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[GridRun]:

@@ -2,7 +2,7 @@
 
 import math
 import textwrap
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from statistics import fmean, geometric_mean
 from typing import Any, NamedTuple
 
@@ -32,6 +32,7 @@ class Measure(NamedTuple):
 
 TIME = Measure(style.TIME_LABEL, lambda row: row["mission_time_s"])
 ENERGY = Measure("Energy above idle (Wh)", lambda row: row["energy_wh"])
+ACCURACY = Measure("Test accuracy (%)", lambda row: 100 * row["test_accuracy"])
 MOVED_SHARE = Measure(
     "Tiles moved (% of all tiles)",
     lambda row: 100 * row["moved_tile_count"] / max(row["tile_count"], 1),
@@ -46,7 +47,8 @@ def draw_curves(groups: Groups, legend_title: str, figure: Figure) -> None:
         color = series_style["color"]
         for run in runs:
             axes.plot(run.times_s, 100 * run.accuracies, lw=0.5, alpha=0.3, color=color)
-        median = sorted(runs, key=lambda run: run.row["mission_time_s"])[len(runs) // 2]
+        result = TIME if runs[0].target_accuracy else ACCURACY
+        median = sorted(runs, key=lambda run: result.get_value(run.row))[len(runs) // 2]
         last = [-1] if len(median.times_s) else None
         axes.plot(median.times_s, 100 * median.accuracies, markevery=last, zorder=3, **series_style)
         if median.predicted_s and median.target_accuracy:
@@ -83,14 +85,37 @@ def draw_ratios(ratios: Sequence[Row], reference: str, figure: Figure) -> None:
     style.format_log_axis(axes.xaxis)
 
 
-def draw_costs(measure: Measure, groups: Groups, legend_title: str, figure: Figure) -> None:
-    """Draw each run's mission time against measure."""
+def draw_accuracies(rows: Sequence[Row], figure: Figure) -> None:
+    """Draw each policy's mean test accuracy at each compared time, with its confidence interval."""
+    axes = figure.subplots()
+    names, times_s = (
+        list(dict.fromkeys(row[key] for row in rows)) for key in ("policy", "mission_time_s")
+    )
+    for row in rows:
+        index = names.index(row["policy"])
+        series_style = style.get_series_style(index, len(names))
+        position = times_s.index(row["mission_time_s"]) + 0.7 * ((index + 0.5) / len(names) - 0.5)
+        if row["test_accuracy_low"] is not None:
+            bounds = [100 * row["test_accuracy_low"], 100 * row["test_accuracy_high"]]
+            axes.plot([position] * 2, bounds, color=series_style["color"])
+        axes.plot(position, 100 * row["test_accuracy"], **series_style)
+    labels = [f"{time_s:,.0f}" for time_s in times_s]
+    axes.set_xticks(range(len(times_s)), labels, rotation=90 * (len(labels) > 6))
+    axes.set(xlabel=style.TIME_LABEL, ylabel=ACCURACY.label, xlim=(-0.5, len(times_s) - 0.5))
+    _add_legend(figure, names, "Policy")
+
+
+def draw_costs(
+    result: Measure, measure: Measure, groups: Groups, legend_title: str, figure: Figure
+) -> None:
+    """Draw each run's result against measure."""
     axes = figure.subplots()
     for index, runs in enumerate(groups.values()):
         values = [measure.get_value(run.row) for run in runs]
-        _draw_runs(axes, values, TIME, runs, style.get_series_style(index, len(groups)))
-    axes.set(xlabel=measure.label, ylabel=TIME.label)
-    _scale_time_axis(axes, "y", groups)
+        _draw_runs(axes, values, result, runs, style.get_series_style(index, len(groups)))
+    axes.set(xlabel=measure.label, ylabel=result.label)
+    if result is TIME:
+        _scale_time_axis(axes, "y", groups)
     _add_legend(figure, groups, legend_title)
 
 
@@ -127,7 +152,7 @@ def draw_axis(
     axes.set_xlim(-0.5, len(values) - 0.5)
     if measure is TIME:
         _scale_time_axis(axes, "y", groups)
-    else:
+    elif measure is not ACCURACY:
         axes.set_ylim(bottom=0)
     _add_legend(figure, groups, legend_title)
 
@@ -158,7 +183,7 @@ def _scale_time_axis(axes: Axes, dimension: str, groups: Groups) -> None:
         axes.set(**{f"{dimension}lim": (0, max(high, 1.1 * max(times_s)))})
 
 
-def _add_legend(figure: Figure, groups: Groups, title: str) -> None:
+def _add_legend(figure: Figure, groups: Collection[str], title: str) -> None:
     if not 1 < len(groups) <= style.MAX_SERIES_COUNT:
         return
     # Before version 3.10, matplotlib drops a label that starts with an underscore.

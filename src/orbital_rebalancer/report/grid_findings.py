@@ -23,6 +23,7 @@ from orbital_rebalancer.report.content import (
 from orbital_rebalancer.report.grid_data import GridRun, group_runs, list_axes
 from orbital_rebalancer.report.scenario_text import list_job_properties
 from orbital_rebalancer.runs.class_recalls import list_grid_recall_warnings
+from orbital_rebalancer.runs.objective import has_fixed_duration
 
 MAX_DESCRIBED_SETTING_COUNT = 6
 STATUS_CAVEATS = {
@@ -65,11 +66,15 @@ def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
         rankings = {"": rank_comparison(rows, trainings)}
     else:
         settings = {name: [run.row for run in group] for name, group in groups.items()}
-        targets = {(each.target_accuracy, each.target_class_recall or 0) for each in trainings}
+        targets = {
+            (each.planned_accuracy, each.has_recall_target and each.target_class_recall)
+            for each in trainings
+        }
         ranking = DIFFERENT_TARGETS_RANKING if len(targets) > 1 else rank_settings(settings)
         rankings = rank_sweep(rows, axes) or {f"Best {', '.join(axes)}": ranking}
+    goal = "Best final model" if any(map(has_fixed_duration, rows)) else "Soonest to target"
     findings = [
-        Finding(label or "Soonest to target", ranking.headline, ranking.explanation)
+        Finding(label or goal, ranking.headline, ranking.explanation)
         for label, ranking in rankings.items()
         if len(groups) > 1
     ]
@@ -78,7 +83,12 @@ def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
         groups = {name: groups[name] for name in winners if name in groups}
     findings += [_describe_setting(name, group) for name, group in groups.items()]
     properties = [
-        [*list_job_properties(run.scenario, run.row), f"target accuracy {run.target_accuracy:g}"]
+        [
+            *list_job_properties(run.scenario, run.row),
+            f"target accuracy {run.target_accuracy:g}"
+            if run.target_accuracy
+            else f"a duration of {format_duration(run.scenario.training.horizon_s)}",
+        ]
         for run in runs
         if run.scenario
     ]
@@ -90,8 +100,9 @@ def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
 
 def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
     rows = [run.row for run in runs if run.row["status"] == "reached"]
+    goal = "horizon" if any(has_fixed_duration(run.row) for run in runs) else "target"
     if not rows:
-        return Finding(name, "No valid run reached the target.", "", "warning")
+        return Finding(name, f"No valid run reached the {goal}.", "", "warning")
     time_s = geometric_mean(row["mission_time_s"] for row in rows)
     energy_wh, accuracy, moved_count, tile_count = (
         fmean(row[key] for row in rows)
@@ -103,7 +114,7 @@ def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
     )
     if len(rows) < len(runs):
         detail += (
-            f", over the {len(rows)} of {format_count(len(runs), 'run')} that reached the target"
+            f", over the {len(rows)} of {format_count(len(runs), 'run')} that reached the {goal}"
         )
     return Finding(name, f"{format_duration(time_s)},", f"{detail}.")
 

@@ -24,22 +24,33 @@ from orbital_rebalancer.report.grid_data import (
     list_axes,
     read_grid_runs,
 )
-from orbital_rebalancer.report.grid_figures import ENERGY, MOVED_SHARE, TIME
+from orbital_rebalancer.report.grid_figures import ACCURACY, ENERGY, MOVED_SHARE, TIME
 from orbital_rebalancer.report.scenario_text import format_shared_settings
 from orbital_rebalancer.report.style import Drawing, render_figures
 from orbital_rebalancer.runs.outputs import read_grid_manifest, read_json
 
-POINT_CAPTION = (
-    "Each marker is one run. An arrow marks a run that missed its target, so that its time is a "
-    "lower bound."
-)
+POINT_CAPTIONS = {
+    TIME: "Each marker is one run. An arrow marks a run that missed its target, so that its time "
+    "is a lower bound.",
+    ACCURACY: "Each marker is one run. An arrow marks a run that stopped before its horizon.",
+}
 AXIS_CAPTION = (
-    f"{POINT_CAPTION} Lines are the geometric mean of the times and the mean of the moved shares. "
-    "The values are evenly spaced, and equal results coincide."
+    "Lines are means, which are geometric for times. The values are evenly spaced, and equal "
+    "results coincide."
 )
-CURVE_CAPTION = (
+_CURVE_TEXT = (
     "Measured validation accuracy. Each thin line is one seed, and the bold line is the run with "
-    "the median mission time. A tick on the target line is its predicted time, if in range."
+    "the median"
+)
+CURVE_CAPTIONS = {
+    TIME: f"{_CURVE_TEXT} mission time. A tick on the target line is its predicted time, if in "
+    "range.",
+    ACCURACY: f"{_CURVE_TEXT} test accuracy.",
+}
+ACCURACY_CAPTION = (
+    "The test accuracy of the model with the best validation accuracy until each time: the mean "
+    "over the seeds, with its 95% confidence interval. A difference is that from the first policy "
+    "on the same seeds."
 )
 
 
@@ -58,20 +69,29 @@ def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
         texts["ratios"] = "Time ratios", _describe_ratios(ratios, comparison["confidence"])
         draw_ratios = partial(grid_figures.draw_ratios, ratios, comparison["reference"])
         drawings["ratios"] = {"ratios": draw_ratios}
+    accuracies = [row for row in comparison.get("accuracies", ()) if row["run_count"]]
+    if accuracies:
+        texts["accuracies"] = "Test accuracy", ACCURACY_CAPTION
+        drawings["accuracies"] = {"accuracies": partial(grid_figures.draw_accuracies, accuracies)}
     if plotted:
+        result = TIME if any(run.target_accuracy for run in plotted) else ACCURACY
+        point_caption = POINT_CAPTIONS[result]
         for axis in axes if manifest["kind"] == "sweep" else ():
             series = _list_series(plotted, [name for name in axes if name != axis])
-            texts[name := f"axis-{axis}"] = axis, AXIS_CAPTION
+            texts[name := f"axis-{axis}"] = axis, f"{point_caption} {AXIS_CAPTION}"
             drawings[name] = {
                 name + suffix: partial(grid_figures.draw_axis, axis, measure, *series)
-                for suffix, measure in (("", TIME), ("-moved", MOVED_SHARE))
+                for suffix, measure in (("", result), ("-moved", MOVED_SHARE))
             }
         series = _list_series(plotted, axes)
-        texts |= {"accuracy": ("Accuracy", CURVE_CAPTION), "costs": ("Costs", POINT_CAPTION)}
+        texts |= {
+            "accuracy": ("Accuracy", CURVE_CAPTIONS[result]),
+            "costs": ("Costs", point_caption),
+        }
         drawings["accuracy"] = {"accuracy": partial(grid_figures.draw_curves, *series)}
         drawings["costs"] = {
-            "costs": partial(grid_figures.draw_costs, MOVED_SHARE, *series),
-            "costs-energy": partial(grid_figures.draw_costs, ENERGY, *series),
+            "costs": partial(grid_figures.draw_costs, result, MOVED_SHARE, *series),
+            "costs-energy": partial(grid_figures.draw_costs, result, ENERGY, *series),
         }
     curve_rows = (
         (run.row["run_id"], *run.labels.values(), *point)
@@ -81,6 +101,7 @@ def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
     curve_columns = ("run_id", *runs[0].labels, "mission_time_s", "validation_accuracy")
     tables = {
         "accuracy": [build_table("accuracy", curve_columns, curve_rows)],
+        "accuracies": [build_record_table("accuracies", accuracies, is_expanded=True)],
         "ratios": [build_record_table("ratios", comparison.get("ratios", []), is_expanded=True)],
     }
     sections = [

@@ -18,6 +18,7 @@ from orbital_rebalancer.report.content import (
 from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
 from orbital_rebalancer.runs.class_recalls import list_recall_warnings, list_zero_recall_classes
+from orbital_rebalancer.runs.objective import has_fixed_duration, is_successful
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 PROMISES = {
@@ -42,8 +43,9 @@ MIN_PREDICTED_RATIO = 1.1
 def build_badge(run: RunData, check: dict[str, Any] | None) -> Badge:
     """check is None if the checker could not run."""
     summary, problems = run.summary, []
-    if not summary["reached_target"]:
-        problems.append("Target missed" if _is_finished(run) else "Unfinished")
+    if not is_successful(summary):
+        problem = "Stopped early" if has_fixed_duration(summary) else "Target missed"
+        problems.append(problem if _is_finished(run) else "Unfinished")
     if missing_count := _count_missing_tiles(run, check):
         problems.append(f"{format_count(missing_count, 'tile')} missing")
     if class_count := len(list_zero_recall_classes(summary)):
@@ -81,6 +83,8 @@ def list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
 def describe_target(run: RunData) -> Finding:
     """Say whether the target was reached, by which rule, and why the test accuracy can differ."""
     summary, training = run.summary, run.scenario.training
+    if training.has_fixed_duration:
+        return _describe_best_model(run)
     rule = (
         f"The rule is {TARGET_STREAK} consecutive model versions with a class-balanced validation "
         f"accuracy of at least {100 * training.target_accuracy:g}%"
@@ -105,6 +109,22 @@ def describe_target(run: RunData) -> Finding:
         return Finding("Target", f"Not reached in the first {time}.", detail, "warning")
     detail = f"The run ended at {time}: {summary['reason']}. {rule}.{test}"
     return Finding("Target", "Missed.", detail, "warning")
+
+
+def _describe_best_model(run: RunData) -> Finding:
+    summary, horizon = run.summary, format_duration(run.scenario.training.horizon_s)
+    if not _is_finished(run):
+        detail = f"The run trains for {horizon}; if it is stopped, resume continues it."
+        return Finding("Best model", "Not known yet.", detail, "warning")
+    headline = f"Test accuracy {summary['test_accuracy']:.1%}."
+    detail = f"Version {summary['model_version']:,} had the best validation accuracy"
+    if not run.versions:
+        detail = "No version reached the ground, so the initial model is the result"
+    if not is_successful(summary):
+        detail += f". The run stopped before {horizon}: {summary['reason']}."
+        return Finding("Best model", headline, detail, "warning")
+    state: State = "passed" if run.versions else "warning"
+    return Finding("Best model", headline, f"{detail} after {horizon}.", state)
 
 
 def describe_moves(run: RunData) -> Finding:
@@ -138,7 +158,7 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     other, own = forecasts.get(policy), forecasts.get(run.summary["policy"])
     policies = _select_compared_policies(run.summary["policy"], has_moved)
     advice = f"To measure it, use compare --policies {policies}."
-    if other is None or own is None:
+    if other is None or own is None or has_fixed_duration(run.summary):
         return Finding(label, "Not known.", f"There is no forecast to compare with. {advice}")
     time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
     if other.reaches_target:

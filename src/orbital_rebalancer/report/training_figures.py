@@ -36,7 +36,8 @@ def draw_accuracy(run: RunData, figure: Figure) -> None:
         times_s, accuracies, color=style.BLUE, marker=_get_marker(times_s), label="Class mean"
     )
     axes.plot(times_s, recalls, color=style.SKY_BLUE, lw=0.9, label="Worst class")
-    axes.axhline(target, color=style.GRAY, lw=0.9, ls="--", label=f"Target, {target:g}%")
+    if not run.scenario.training.has_fixed_duration:
+        axes.axhline(target, color=style.GRAY, lw=0.9, ls="--", label=f"Target, {target:g}%")
     axes.set(xlabel=style.TIME_LABEL, ylabel="Validation accuracy (%)")
     axes.set(xlim=(0, run.end_s * 1.02), ylim=(0, 100))
     style.add_legend(figure, column_count=3)

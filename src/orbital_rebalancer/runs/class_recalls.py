@@ -6,6 +6,8 @@ The target is a mean over the classes, so a model can reach it and never predict
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+from orbital_rebalancer.runs.objective import has_fixed_duration
+
 LOW_RECALL_SHARE = 0.5
 """A class is named if its test recall is below this share of the test accuracy."""
 MAX_NAMED_CLASS_COUNT = 5
@@ -21,12 +23,13 @@ def list_recall_warnings(summary: Mapping[str, Any]) -> list[str]:
     """Return a warning if the model of a run's summary has a class with a low test recall."""
     if not (recalls := summary.get("test_recalls")):
         return []
+    advice = "" if has_fixed_duration(summary) else f" {ADVICE}"
     if names := list_zero_recall_classes(summary):
-        return [f"The model has a test recall of 0 for {_format_classes(names)}. {ADVICE}"]
+        return [f"The model has a test recall of 0 for {_format_classes(names)}.{advice}"]
     name = min(recalls, key=recalls.get)
     if recalls[name] >= LOW_RECALL_SHARE * summary["test_accuracy"]:
         return []
-    return [f"The test recall of the class {name} is only {recalls[name]:.1%}. {ADVICE}"]
+    return [f"The test recall of the class {name} is only {recalls[name]:.1%}.{advice}"]
 
 
 def list_grid_recall_warnings(

@@ -125,11 +125,11 @@ class Inputs:
     @property
     def notices(self) -> tuple[str, ...]:
         """What the readers skipped, the classes without tiles, and the predictor's limits."""
-        is_held = self.label_counts.any(axis=0)
+        is_held, training = self.label_counts.any(axis=0), self.scenario.training
+        target = f" against training.target_accuracy = {training.target_accuracy:g}"
         absent_class_notices = format_notice(
             f"No satellite holds these classes, so expect an accuracy of at most "
-            f"{is_held.mean():.3g} against training.target_accuracy = "
-            f"{self.scenario.training.target_accuracy:g}",
+            f"{is_held.mean():.3g}{'' if training.has_fixed_duration else target}",
             [self.class_names[index] for index in np.flatnonzero(~is_held)],
         )
         schedule = self.scenario.faults.schedule

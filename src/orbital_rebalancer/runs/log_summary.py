@@ -14,6 +14,7 @@ from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.account.run_account import ACCOUNT_KEYS, RunAccount
 from orbital_rebalancer.runs.batteries import LevelReplay
+from orbital_rebalancer.runs.best_versions import BestVersion
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LogReader
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
@@ -50,6 +51,8 @@ class LogSummary:
         self.committed = CommittedState.from_genesis(reader.genesis)
         """The state at the target, or else at the last commit within the horizon."""
         self.best = self.final = self.committed
+        self.best_versions = [(BestVersion(0, 0.0, None), self.best.files)]
+        """Each version that has been the best, with its files."""
         self.min_levels_wh = reader.genesis.levels_wh
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
 
@@ -72,7 +75,9 @@ class LogSummary:
         elif record.is_in_results:
             self.committed = record.committed
             if not self.rounds or record.model.accuracy > self.best.accuracies[-1]:
-                self.best = self.committed
+                self.best = best = self.committed
+                version = BestVersion(best.model_version, best.version_s, record.model.accuracy)
+                self.best_versions.append((version, best.files))
         self.account.add_record(record)
 
     def _add_epoch(self, epoch: LoggedEpoch) -> None:
@@ -86,7 +91,11 @@ class LogSummary:
     def select_model_state(self) -> CommittedState:
         """Return the state whose model is the run's result."""
         finish = self._reader.finish
-        return self.best if finish and finish.status in BEST_MODEL_STATUSES else self.committed
+        is_best = finish and (
+            finish.status in BEST_MODEL_STATUSES
+            or self._reader.scenario.training.has_fixed_duration
+        )
+        return self.best if is_best else self.committed
 
     def _explain_finish(self, finish: Finish, missing: MissingTiles) -> str:
         """Return finish.reason, with the cause if the run's second half committed no round."""
@@ -167,6 +176,7 @@ class LogSummary:
         reason = self._explain_finish(finish, missing) if finish else "the run has not finished"
         return {
             "format_version": FORMAT_VERSION,
+            "objective": scenario.training.objective,
             "reached_target": reader.target_epoch is not None,
             "outcome": finish.status if finish else None,
             "reason": reason,
@@ -217,6 +227,7 @@ def _summarize_unfinished_run(directory: RunDirectory) -> dict[str, Any]:
     if not has_started_log(directory, scenario):
         return {
             "format_version": FORMAT_VERSION,
+            "objective": scenario.training.objective,
             "reached_target": False,
             "reason": "the run has not finished",
             "policy": map_paths(scenario, encode_path).planner.policy,

@@ -19,7 +19,7 @@ from orbital_rebalancer.prediction.pilot import LAST_SEED, list_pilot_trials, tr
 from orbital_rebalancer.prediction.scope import list_job_differences
 from orbital_rebalancer.prediction.trials import TrialSpec
 from orbital_rebalancer.runs.fingerprint import describe_settings, hash_product_code, hash_value
-from orbital_rebalancer.scenario.schema import PlannerSettings
+from orbital_rebalancer.scenario.schema import PlannerSettings, Scenario, TrainingSettings
 
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
@@ -56,7 +56,7 @@ def needs_pilot(inputs: "Inputs") -> bool:
 
 def load_pilot(inputs: "Inputs") -> Pilot:
     """Return the job's pilot from the cache, or train it. Policies and most seeds share one."""
-    scenario = replace(inputs.scenario, planner=PlannerSettings(policy="none"))
+    scenario = replace(_add_target(inputs.scenario), planner=PlannerSettings(policy="none"))
     trainer = inputs.trainer
     specs = list_pilot_trials(scenario, inputs.world, inputs.label_counts, trainer.model.layout)
     with enter_stage("Training a pilot for the predictor"):
@@ -76,8 +76,17 @@ def load_pilot(inputs: "Inputs") -> Pilot:
             return pilot
 
 
+def _add_target(scenario: Scenario) -> Scenario:
+    """A trial measures the rounds to a target, so a job without one gets the default."""
+    if not scenario.training.has_fixed_duration:
+        return scenario
+    targets = {"target_accuracy": TrainingSettings().target_accuracy, "target_class_recall": None}
+    training = replace(scenario.training, objective="time", **targets)
+    return replace(scenario, training=training)
+
+
 def _train_pilot(inputs: "Inputs", specs: list[TrialSpec]) -> Pilot:
-    started_s, scenario = time.perf_counter(), inputs.scenario
+    started_s, scenario = time.perf_counter(), _add_target(inputs.scenario)
     # The caller forks the satellites, so it must not run a backward pass.
     train = partial(train_pilot, scenario, inputs.world, inputs.dataset, inputs.trainer, specs)
     calibration, sample_count = call_in_worker(train, scenario.cluster.stall_timeout_s)

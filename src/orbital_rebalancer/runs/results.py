@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from safetensors import SafetensorError
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.stages import enter_stage
@@ -16,6 +17,7 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import TensorFiles, decode_tensors, is_intact
+from orbital_rebalancer.runs.best_versions import BEST_VERSIONS_FILE, BestVersion
 from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
@@ -127,6 +129,26 @@ def _complete_contacts(job: Job, directory: RunDirectory, reader: LogReader) -> 
     return True
 
 
+def _predict_test_labels(job: Job, model_file: bytes) -> IntArray:
+    job.trainer.model.import_tensors(decode_tensors(model_file))
+    return job.trainer.predict_in_workers(job.trainer.model.parameters, job.dataset.test.tiles)
+
+
+def _write_best_versions(
+    job: Job,
+    directory: RunDirectory,
+    store: TensorStore,
+    versions: list[tuple[BestVersion, TensorFiles]],
+) -> None:
+    rows = []
+    for version, files in versions:
+        predictions = _predict_test_labels(job, _read_model(job, store, files))
+        accuracy = float(job.trainer.compute_recalls(predictions, job.dataset.test.labels).mean())
+        rows.append(version._replace(test_accuracy=accuracy))
+    with write_result(directory.root / BEST_VERSIONS_FILE) as path:
+        write_table(path, BestVersion._fields, rows)
+
+
 @enter_stage("Writing the tables and models")
 def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     """Write rounds.csv, transfers.csv and the models, and return the summary."""
@@ -151,9 +173,9 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     model_file = _read_model(job, store, summary.select_model_state().files)
     with write_result(result_path) as path:
         path.write_bytes(model_file)
-    job.trainer.model.import_tensors(decode_tensors(model_file))
-    parameters, test = job.trainer.model.parameters, job.dataset.test
-    predictions = job.trainer.predict_in_workers(parameters, test.tiles)
+    if reader.scenario.training.has_fixed_duration:
+        _write_best_versions(job, directory, store, summary.best_versions)
+    test, predictions = job.dataset.test, _predict_test_labels(job, model_file)
     recalls = job.trainer.compute_recalls(predictions, test.labels)
     return summary.build_summary() | {
         "test_accuracy": float(recalls.mean()),

@@ -120,6 +120,13 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield keys, "the scenario prescribes the algorithm"
     if training.samples_per_round != "auto":
         yield ["training.max_samples_per_round"], 'training.samples_per_round is not "auto"'
+    if training.has_fixed_duration:
+        keys = [
+            "training.target_accuracy",
+            "training.target_class_recall",
+            "training.stop_on_plateau",
+        ]
+        yield keys, 'training.objective is "accuracy"'
     if training.aggregator == "ground":
         yield ["training.flops"], 'training.aggregator is "ground"'
     if scenario.planner.calibration or scenario.planner.predictor != "builtin":

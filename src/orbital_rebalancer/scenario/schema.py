@@ -364,6 +364,13 @@ class TrainingSettings(Section, frozen=True):
             "`model_bytes` on one uplink."
         ),
     ] = None
+    objective: Annotated[
+        Literal["time", "accuracy"],
+        describe_key(
+            "`time` reaches `target_accuracy` soonest. `accuracy` trains until `horizon_s`, for "
+            "the best model on the ground by then."
+        ),
+    ] = "time"
     target_accuracy: Annotated[
         PositiveShare,
         describe_key("Class-balanced validation accuracy that three consecutive versions reach."),
@@ -391,6 +398,21 @@ class TrainingSettings(Section, frozen=True):
             return self.sampler
         is_pooled = (algorithm or self.get_named_algorithm()) in (None, *ONE_GRADIENT_ALGORITHMS)
         return "pooled" if is_pooled else "quota"
+
+    @property
+    def has_fixed_duration(self) -> bool:
+        """Whether the job has no target, and trains until horizon_s."""
+        return self.objective == "accuracy"
+
+    @property
+    def planned_accuracy(self) -> float:
+        """The accuracy that the planner works towards. A fixed duration has no upper limit."""
+        return 1.0 if self.has_fixed_duration else self.target_accuracy
+
+    @property
+    def has_recall_target(self) -> bool:
+        """Whether the job waits for target_class_recall."""
+        return bool(self.target_class_recall) and not self.has_fixed_duration
 
     @property
     def describes_local_sgd(self) -> bool:

@@ -26,6 +26,8 @@ PRIOR_SLOPE_RATIO, PRIOR_VARIANCE = 0.25, 0.05
 """If the versions are few and close together, the slope is about that ratio to the error rate."""
 MAX_LOG_DISTANCE = 1.7
 """A stage that takes no time is kept if its tangent reaches the target within this log ratio."""
+MAX_LOOKAHEAD = 1.0
+"""With a fixed duration, a stage is judged by this log ratio of further time at most."""
 MAX_TIME_RATIO = 0.9
 """A stage that needs this share of the next one's time is released at once."""
 MAX_CROP_TRAINING = {Stage.SMALL_CROP: 12.0, Stage.LARGE_CROP: 24.0}
@@ -93,6 +95,15 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
         prior = prior_variance * PRIOR_SLOPE_RATIO * (1 - accuracy)
         slope = (product - u * accuracy + prior) / (square - u * u + prior_variance)
         return (target_accuracy - accuracy) / slope if slope > 0 else math.inf
+
+    def expect_accuracy(self, time_ratio: float) -> float:
+        """Return the target of a job that has none, and may last time_ratio times as long.
+
+        It is the accuracy after a usual gain. A stage that falls behind that gain is released,
+        unless too little time remains for the next one to catch up.
+        """
+        log_ratio = min(math.log(max(time_ratio, 1.0)), MAX_LOOKAHEAD)
+        return 1 - (1 - self.means[1]) * math.exp(-PRIOR_SLOPE_RATIO * log_ratio)
 
     def is_exhausted(self, target_accuracy: float, ignores_accuracy: bool = False) -> bool:
         """Return whether the next stage should reach target_accuracy sooner."""
