@@ -244,6 +244,7 @@ class Job:
                 self.export_model,
                 self.world.median_tiles_per_s,
             ),
+            trained_model=self.trainer.model,
             slot=slot,
             energy=self.world.energy,
             planner=self.planner,

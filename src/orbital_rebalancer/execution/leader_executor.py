@@ -17,6 +17,7 @@ from orbital_rebalancer.protocol.messages import (
     SumChunk,
     Tag,
     TickDone,
+    TileChunk,
 )
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
@@ -99,6 +100,7 @@ class LeaderExecutor:
     def _start_timeouts(self, effect: effects.StartTimeouts) -> None:
         hops, send_notification = effect.hops, self._environment.send_notification
         self._timeouts = TimeoutService(self.tag, hops, self._satellite_count, send_notification)
+        self._timeouts.awaited_streams = effect.tile_streams
         if effect.is_led_in_orbit:
             self._timeouts.awaited_roots.clear()
         busy_satellites = self._timeouts.busy_satellites
@@ -168,6 +170,11 @@ class LeaderExecutor:
             timeouts.busy_satellites.discard(event.satellite)
         elif isinstance(event, DeliveryFailure):
             timeouts.handle_delivery_failure(event)
+        elif isinstance(
+            chunk := event.stream_end if isinstance(event, HopTimeout) else event, TileChunk
+        ):
+            if timeouts.add_tile_chunk(chunk) and not self.gate.has_process_fault:
+                return chunk
         elif event.source in timeouts.awaited_roots:
             if isinstance(event, ReportMessage | HopTimeout):
                 timeouts.awaited_roots.remove(event.source)

@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterable
 from functools import cached_property
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.protocol.messages import DeliveryFailure, Tag, Timeout
+from orbital_rebalancer.protocol.messages import DeliveryFailure, Tag, TileChunk, Timeout
+from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.arrays import HopKind
 
 
@@ -27,13 +28,27 @@ class TimeoutService:
         """Stands for every station."""
         is_root = (hops["kind"] == HopKind.REDUCE) & (hops["target"] >= satellite_count)
         self.awaited_roots: set[int] = set(hops["source"][is_root].tolist())
+        self.awaited_streams: dict[tuple[int, int, int], int] = {}
+        """See StartTimeouts.tile_streams."""
         self.busy_satellites: set[int] = set()
         """Mission time passes the deadline only after each of them has sent TickDone."""
         self._down: set[int] = set()
 
     @property
     def has_deadline_passed(self) -> bool:
-        return not (self.awaited_roots or self.busy_satellites)
+        return not (self.awaited_roots or self.awaited_streams or self.busy_satellites)
+
+    def add_tile_chunk(self, chunk: TileChunk) -> bool:
+        """End the streams to the ground that chunk ends. Return whether it is awaited."""
+        key, fragments = (chunk.source, chunk.plan_epoch, chunk.transfer), chunk.fragments
+        stop = self.awaited_streams.get(key)
+        if fragments is None or fragments.stop_offset == stop:
+            self._end_streams(key[:2] if chunk.transfer == ALL_TRANSFERS else key)
+        return stop is not None
+
+    def _end_streams(self, prefix: tuple[int, ...]) -> None:
+        streams = self.awaited_streams.items()
+        self.awaited_streams = {key: stop for key, stop in streams if key[: len(prefix)] != prefix}
 
     @cached_property
     def _receivers(self) -> dict[int, set[int]]:
@@ -70,6 +85,7 @@ class TimeoutService:
     def _expire_link(self, source: int, target: int) -> None:
         if target == self._ground:
             self.awaited_roots.discard(source)
+            self._end_streams((source,))
             return
         peers = [source]
         if source == self._ground:

@@ -33,7 +33,8 @@ def describe_transfers(world: World, schedules: Iterable[Schedule]) -> tuple[Mov
             -len(details) - 1, -len(details) - 1 - len(counts), -1
         )  # A stride has no spans.
         ids = ids if schedule.spans is None else schedule.spans["transfer_id"].tolist()
-        powers_w = world.energy.transmit_w[hops["source"]] + world.energy.receive_w[hops["target"]]
+        receive_w = np.append(world.energy.receive_w, 0.0).take(hops["target"], mode="clip")
+        powers_w = world.energy.transmit_w[hops["source"]] + receive_w
         energies_j = np.bincount(hops["transfer"], powers_w * (hops["end_s"] - hops["start_s"]))
         rows = hops[["transfer", "source", "target", "start_s", "end_s"]].tolist()
         for index, route_rows in groupby(rows, lambda row: row[0]):

@@ -9,6 +9,7 @@ from orbital_rebalancer.planning.bundle_routing import MAX_WINDOW_S, find_route
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
+from orbital_rebalancer.records.ground import select_reported
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
@@ -51,10 +52,14 @@ def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerIn
     """Return the state with the counts changed by the TRANSFER rows."""
     sent, received, restored = count_transferred(transfers, snapshot.held_counts.shape)
     is_move = (transfers["source"] < len(sent)) & (transfers["tile_count"] > 0)
-    range_counts = np.bincount(transfers["target"][is_move], minlength=len(sent))
+    range_counts = np.bincount(transfers["target"][is_move], minlength=len(sent))[: len(sent)]
+    ground_counts = snapshot.ground_counts
+    if (downlinked_counts := sent.sum(0) - received.sum(0)).any():
+        ground_counts = downlinked_counts + (0 if ground_counts is None else ground_counts)
     return msgspec.structs.replace(
         snapshot,
         held_counts=np.maximum(snapshot.held_counts - sent + received + restored, 0),
+        ground_counts=ground_counts,
         missing_counts=snapshot.missing_counts - restored,
         range_counts=snapshot.range_counts + range_counts,
     )
@@ -84,18 +89,19 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     )
     has_reported = np.isin(np.arange(world.satellite_count), schedule.hops["source"])
     transfers = transfers.add_schedule(schedule, snapshot.epoch)
-    due_counts = transfers.count_due_fragments(schedule.hops, world.satellite_count)
+    count = world.satellite_count
+    due_counts = transfers.count_due_fragments(schedule.hops, count, schedule.deadline_s)
     handoffs = transfers.list_unsettled()
     handoffs["tile_count"] = due_counts // FRAGMENT_COUNT - transfers.rows["settled_tile_count"]
     has_trained = np.isin(np.arange(world.satellite_count), schedule.training["satellite"])
     if snapshot.has_trained is not None:
         has_trained |= snapshot.has_trained
     snapshot = msgspec.structs.replace(
-        apply_transfers(snapshot, handoffs[has_reported[handoffs["target"]]]),
+        apply_transfers(snapshot, handoffs[select_reported(has_reported, handoffs["target"])]),
         open_transfers=transfers.settle(due_counts, has_reported, schedule.deadline_s),
         epoch=snapshot.epoch + 1,
         time_s=schedule.deadline_s,
-        round_count=snapshot.round_count + (len(schedule.training) > 0),
+        round_count=snapshot.round_count + schedule.has_round,
         levels_wh=trajectory.end_levels_wh,
         spent_wh=snapshot.spent_wh + compute_schedule_energy(energy, schedule),
         silent=snapshot.silent & ~has_reported,

@@ -14,6 +14,7 @@ from orbital_rebalancer.protocol.messages import (
     RoundHeader,
     SumChunk,
     Tag,
+    TileChunk,
 )
 from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.model_stream import WHOLE_MODEL, send_broadcast, slice_piece
@@ -81,6 +82,7 @@ def receive_reports(
     outcome: EpochOutcome,
     header: RoundHeader,
     verify_message: Callable[[ReportMessage], None] = lambda message: None,
+    receive_tiles: Callable[[TileChunk], None] = lambda chunk: None,
 ) -> Effects[list[MissedHop] | None]:
     """Add what reaches the leader until the deadline of the last plan to outcome.
 
@@ -98,6 +100,9 @@ def receive_reports(
             continue
         if isinstance(event, SumChunk):
             outcome.total.add_chunk(event)
+            continue
+        if isinstance(event, TileChunk):
+            receive_tiles(event)
             continue
         verify_message(event)
         del awaited[event.source]

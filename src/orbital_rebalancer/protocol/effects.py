@@ -21,6 +21,7 @@ from orbital_rebalancer.protocol.messages import (
     SumChunk,
     Tag,
     Tick,
+    TileChunk,
 )
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.fault_set import FaultSet
@@ -303,6 +304,8 @@ class StartTimeouts(Effect, frozen=True):
     hops: RecordArray
     ticks: list[Tick]
     is_led_in_orbit: bool = False
+    tile_streams: dict[tuple[int, int, int], int] = {}
+    """By (source, epoch of the plan, transfer), the offset at which a stream to the ground ends."""
 
 
 class DeadlinePassed(msgspec.Struct, frozen=True):
@@ -312,7 +315,7 @@ class DeadlinePassed(msgspec.Struct, frozen=True):
     """False if the leader was paused, and so has no reports."""
 
 
-LeaderEvent = ReportMessage | SumChunk | CallMessage | Conflict | DeadlinePassed
+LeaderEvent = ReportMessage | SumChunk | TileChunk | CallMessage | Conflict | DeadlinePassed
 
 
 class ReceiveEvent(Effect, frozen=True):

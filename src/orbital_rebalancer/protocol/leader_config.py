@@ -11,6 +11,7 @@ from orbital_rebalancer.protocol.model_server import ModelConfig
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.model import Model
 
 PendingRecalls = Callable[[], FloatArray]
 """Awaits the result of an evaluation."""
@@ -24,6 +25,8 @@ class LeaderConfig:
     genesis: Genesis
     """Without its files."""
     model: ModelConfig
+    trained_model: Model
+    """With which the ground trains on its own tiles."""
     slot: int
     energy: EnergyModel
     planner: EpochPlanner

@@ -121,7 +121,7 @@ class Lookahead:
 
     def prepare_next_epoch(self, read_clock_s: Callable[[], float]) -> None:
         """Predict the state after plan and, if is_speculative, plan from it."""
-        has_model = len(self._plan.schedule.training) > 0
+        has_model = self._plan.schedule.has_round
         self._predicted = self._apply_commit(
             predict_commit(self._energy, self._committed, self._plan), has_model
         )

@@ -229,6 +229,8 @@ class Tick(msgspec.Struct, frozen=True, tag=True):
     """(peer, epoch of the plan) of the reservations. A peer times out if the sender lacks one."""
     reserved_epochs: Ranges | None = None
     """As in LeaseHeader."""
+    coordinator_slot: int = 0
+    """As in PlanHeader, for tiles that go to the ground."""
 
 
 class TickDone(msgspec.Struct, frozen=True, tag=True):

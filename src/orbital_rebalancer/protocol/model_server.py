@@ -87,7 +87,7 @@ class ModelServer:
     def build_broadcast(self, schedule: Schedule) -> ByteArray:
         """Return what the trainers of schedule receive. The last result is cached."""
         if self._broadcast is None or self._broadcast[0] is not schedule:
-            recipe, counts = schedule.get_recipe(), schedule.sample_counts
+            recipe, counts = schedule.get_recipe(), schedule.get_trainer_counts()
             self._broadcast = schedule, build_broadcast(self._layout, self.state, recipe, counts)
         return self._broadcast[1]
 
@@ -99,7 +99,7 @@ class ModelServer:
 
     def describe_round(self, schedule: Schedule, scenario: Scenario) -> RoundSpec | None:
         """Return the RoundSpec of schedule, or None if it has no training."""
-        if len(schedule.training) == 0:
+        if not schedule.has_round:
             return None
         layout, broadcast = self._layout, self.build_broadcast(schedule)
         codec = get_components(layout, schedule.get_recipe()).update_codec

@@ -1,6 +1,6 @@
 """The interval map from tile id to owner."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -22,7 +22,10 @@ def compute_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
 
 @dataclass(frozen=True, eq=False)
 class Ownership:
-    """Interval i is [bounds[i], bounds[i + 1]). No interval spans two classes."""
+    """Interval i is [bounds[i], bounds[i + 1]). No interval spans two classes.
+
+    The owner satellite_count is the ground.
+    """
 
     satellite_count: int
     class_offsets: IntArray
@@ -44,10 +47,10 @@ class Ownership:
         )
 
     def assign_ranges(self, rows: RecordArray, owners: IntArray, is_missing: bool) -> "Ownership":
-        """Return the map after the disjoint [first, stop) rows pass to owners."""
+        """Return the map after the disjoint [first, stop) rows pass to owners, which are nodes."""
         if len(rows) == 0:
             return self
-        order = rows["first"].argsort()
+        order, owners = rows["first"].argsort(), np.minimum(owners, self.satellite_count)
         firsts, stops = rows["first"][order], rows["stop"][order]
         bounds = np.sort(np.concatenate((self.bounds, firsts, stops)), kind="stable")
         starts = bounds[:-1][bounds[:-1] < bounds[1:]]
@@ -72,7 +75,7 @@ class Ownership:
 
     def _get_group(self, missing: BoolArray, owners: IntArray, classes: IntArray) -> IntArray:
         class_count = len(self.class_offsets) - 1
-        return np.asarray((missing * self.satellite_count + owners) * class_count + classes)
+        return np.asarray((missing * (self.satellite_count + 1) + owners) * class_count + classes)
 
     @cached_property
     def _groups(self) -> IntArray:
@@ -81,16 +84,26 @@ class Ownership:
     @cached_property
     def counts(self) -> IntArray:
         """Tile counts by [is_missing, satellite, class]."""
-        shape = (2, self.satellite_count, len(self.class_offsets) - 1)
+        return self._owner_counts[:, :-1].copy()
+
+    @property
+    def ground_counts(self) -> IntArray:
+        """The ground's tile counts by class."""
+        return np.asarray(self._owner_counts[0, -1])
+
+    @cached_property
+    def _owner_counts(self) -> IntArray:
+        shape = (2, self.satellite_count + 1, len(self.class_offsets) - 1)
         totals = np.bincount(self._groups, np.diff(self.bounds), np.prod(shape))
         return totals.astype(np.int64).reshape(shape)
 
     @cached_property
     def ranges_by_owner(self) -> tuple[IntArray, IntArray]:
-        """(first, stop) rows ordered by owner and id, and each owner's row count."""
-        order = self.owners.argsort(kind="stable")
+        """(first, stop) rows ordered by owner and id, and each satellite's row count."""
+        counts = np.bincount(self.owners, minlength=self.satellite_count)[: self.satellite_count]
+        order = self.owners.argsort(kind="stable")[: counts.sum()]
         ranges = np.column_stack((self.bounds[:-1][order], self.bounds[1:][order]))
-        return ranges, np.bincount(self.owners, minlength=self.satellite_count)
+        return ranges, counts
 
     def select_shipments(self, transfers: RecordArray, locked: RecordArray) -> RecordArray:
         """Return SHIPMENT rows, ordered by transfer, with tile ids outside the locked rows.
@@ -100,9 +113,8 @@ class Ownership:
         rows, count = np.flatnonzero(transfers["tile_count"]), self.satellite_count
         if len(rows) == 0:
             return np.empty(0, SHIPMENT)
-        # An additional owner holds the locked tiles.
-        unlocked = replace(self, satellite_count=count + 1)
-        unlocked = unlocked.assign_ranges(locked, np.full(len(locked), count), False)
+        # The ground sends none of its own tiles, so it can hold the locked ones here.
+        unlocked = self.assign_ranges(locked, np.full(len(locked), count), False)
         shipments = unlocked._select_ranges(transfers[rows], transfers["source"][rows] >= count)
         shipments["transfer"] = rows[shipments["transfer"]]
         return shipments
@@ -111,7 +123,7 @@ class Ownership:
         owners = np.where(is_restoration, transfers["target"], transfers["source"])
         groups = self._get_group(is_restoration, owners.astype(np.int64), transfers["class_index"])
         sizes = transfers["tile_count"].astype(np.int64)
-        available = self.counts.ravel()
+        available = self._owner_counts.ravel()
         requested = np.bincount(groups, sizes, len(available)).astype(np.int64)
         if (requested > available).any() or (sizes <= 0).any():
             raise ValueError("a transfer's tile_count is not between 1 and the tiles available")

@@ -158,9 +158,8 @@ def build_parts(
     dispatches = ledger.build_dispatches(plan)
     senders = positions.take(schedule.transfers["source"][dispatches["transfer"]], mode="clip")
     dispatches, dispatch_counts = _group_rows(dispatches, senders, node_count)
-    requests, request_counts = _group_rows(
-        ledger.build_receipt_requests(), positions[ledger.transfers.rows["target"]], node_count
-    )
+    receivers = positions.take(ledger.transfers.rows["target"], mode="clip")
+    requests, request_counts = _group_rows(ledger.build_receipt_requests(), receivers, node_count)
     ranges, range_counts = list_kept_ranges(
         committed.ownership, committed.retained, committed.has_archive, plan.get_delivered_epoch()
     )

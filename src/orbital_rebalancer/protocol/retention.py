@@ -19,6 +19,7 @@ from orbital_rebalancer.base.ranges import (
 )
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.records.ground import select_reported
 from orbital_rebalancer.records.log import Commit
 
 STATUS_COUNT = 5
@@ -90,7 +91,8 @@ def update_releases(retained: IntArray, ownership: Ownership, commit: Commit) ->
     if not is_released.any():
         return retained
     is_unverified = commit.silent | (commit.reported & ~commit.find_complete_reports())
-    at_risk = _select_intervals(ownership, ownership.is_missing | is_unverified[ownership.owners])
+    is_safe = select_reported(~is_unverified, ownership.owners)
+    at_risk = _select_intervals(ownership, ownership.is_missing | ~is_safe)
     is_pending = is_released & ~commit.reported[retained[:, 2]]
     revoked, pending = _partition_rows(retained[is_pending], at_risk)
     revoked[:, 3] = 0  # the ground had committed their epochs before the release
@@ -109,7 +111,8 @@ def release_copies(
     is_releasable = ~is_undelivered & (retained[:, 3] > RELEASED_EPOCH)
     if not is_releasable.any():
         return retained
-    unverified = _select_intervals(ownership, ownership.is_missing | ~is_verified[ownership.owners])
+    is_safe = select_reported(is_verified, ownership.owners)
+    unverified = _select_intervals(ownership, ownership.is_missing | ~is_safe)
     needed = np.concatenate((unverified, retained[is_undelivered, :2]))
     kept, released = _partition_rows(retained[is_releasable], needed)
     released[:, 3] = RELEASED_EPOCH - report_epoch
@@ -169,6 +172,7 @@ def list_kept_ranges(
     rows = np.concatenate(
         [np.insert(table[:, :3], 2, key, axis=1) for key, table in tables.items()]
     )
+    rows = rows[rows[:, 3] < len(range_counts)]  # The ground gets no part of a plan.
     if not has_archive:
         rows[rows[:, 2] == RELEASED, 2] += STATUS_COUNT * (RELEASED_EPOCH - tables[RELEASED][:, 3])
     row_counts = np.bincount(rows[:, 3], minlength=len(range_counts))

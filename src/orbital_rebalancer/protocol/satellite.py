@@ -374,7 +374,7 @@ class SatelliteMachine:
 
     def _handle_tick(self, tick: Tick) -> Effects[None]:
         self._advance_tag(tick.tag)
-        self._reserved_epochs = None
+        self._reserved_epochs, self.coordinator_slot = None, tick.coordinator_slot
         if self._account is not None and self._account.lease:
             is_free = self._account.time_s <= tick.start_s
             self._reserved_epochs = tick.reserved_epochs if is_free else []

@@ -15,11 +15,11 @@ def list_reserved_epochs(transfers: OpenTransfers) -> Ranges:
 
 
 def build_ticks(
-    tag: Tag, schedule: Schedule, transfers: OpenTransfers
+    tag: Tag, schedule: Schedule, transfers: OpenTransfers, slot: int = 0
 ) -> tuple[RecordArray, list[Tick]]:
-    """Return the reserved hops that fall into schedule, and a Tick for each of their ends.
+    """Return the reserved hops that fall into schedule, and a Tick for their satellites.
 
-    Reservations lapse during an amendment.
+    Reservations lapse during an amendment. slot is that of the coordinator.
     """
     is_due = (transfers.hops["start_s"] < schedule.deadline_s) & (tag.attempt == 0)
     hops, epochs = transfers.hops[is_due], transfers.hop_epochs[is_due]
@@ -35,6 +35,7 @@ def build_ticks(
     interval_s = (schedule.start_s, schedule.deadline_s)
     reserved_epochs = list_reserved_epochs(transfers)
     return hops, [
-        Tick(tag, satellite, *interval_s, satellite in members, sorted(items), reserved_epochs)
-        for satellite, items in receivers.items()
+        Tick(tag, node, *interval_s, node in members, sorted(items), reserved_epochs, slot)
+        for node, items in receivers.items()
+        if node < len(schedule.eligible)
     ]

@@ -17,6 +17,7 @@ from orbital_rebalancer.records.arrays import (
     SHIPMENT,
     STREAM_RANGE,
 )
+from orbital_rebalancer.records.ground import select_reported
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.transfers import ROW_BITS, OpenTransfers, get_spans
 
@@ -43,7 +44,8 @@ class TransferLedger:
         sizes = added["stop"] - added["first"]
         offsets = sizes.cumsum() - sizes
         added["offset"] = offsets - offsets[added["id"].searchsorted(added["id"])]
-        due_counts = transfers.count_due_fragments(plan.schedule.hops, len(plan.targets))
+        hops, deadline_s = plan.schedule.hops, plan.schedule.deadline_s
+        due_counts = transfers.count_due_fragments(hops, len(plan.targets), deadline_s)
         return TransferLedger(transfers, np.concatenate((self.ranges, added)), due_counts)
 
     def apply_commit(self, commit: Commit) -> "TransferLedger":
@@ -100,7 +102,7 @@ class TransferLedger:
 
     def list_due_tiles(self, reported: BoolArray) -> RecordArray:
         """Return the STREAM_RANGE rows that are handed off if reported[N] has lost nothing."""
-        is_reported = reported[self.transfers.rows["target"]]
+        is_reported = select_reported(reported, self.transfers.rows["target"])
         rows, stops = self.transfers.rows[is_reported], self.due_counts[is_reported]
         return self._map_to_tiles(rows["id"], rows["settled_tile_count"], stops // FRAGMENT_COUNT)
 

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.state_digest import compute_state_digest
 from orbital_rebalancer.records.tensor_files import (
     FROZEN_RANGES_NAME,
+    NamedTensors,
     TensorFiles,
     build_file_name,
     convert_tensors_to_update,
@@ -64,6 +65,8 @@ class VersionStore(ModelServer):
         self._last_recipe: Recipe | None = None
         self.report_files: list[str] = []
         """The results of store_report that the log still needs."""
+        self.ground_files: list[str] = []
+        """CommittedState.list_ground_files of the last commit."""
 
     def add_initial_version(self, files: TensorFiles) -> None:
         self._versions = [files]
@@ -107,8 +110,20 @@ class VersionStore(ModelServer):
         arrays = {} if data is None else decode_tensors(data)
         return [arrays[str(index)].tobytes() for index in range(len(arrays))]
 
+    def store_ground_files(
+        self, tiles: NamedTensors, buffer: NamedTensors
+    ) -> Effects[tuple[str, str]]:
+        """Make the content of GroundFiles durable, and return its names. tiles may be empty."""
+        data, version, tiles_name = encode_tensors(buffer), len(self._versions), ""
+        files = {(buffer_name := build_file_name(version, "buffer", data)): data}
+        if tiles:
+            data = encode_tensors(tiles)
+            files[tiles_name := build_file_name(version, "tiles", data)] = data
+        yield StoreTensors(files, self._list_retained_files())
+        return tiles_name, buffer_name
+
     def _list_retained_files(self) -> list[str]:
-        return list_retained_files(self._versions) + self.report_files
+        return list_retained_files(self._versions) + self.report_files + self.ground_files
 
     def store_checkpoint(
         self, checkpoint: bytes, round_count: int, loss: float | None

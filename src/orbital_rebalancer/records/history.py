@@ -179,6 +179,16 @@ class Trained(SatelliteEvent, frozen=True):
     """Linear checksum of its fixed-point update."""
 
 
+class GroundTrained(HistoryEvent, frozen=True):
+    """The ground computed the update of Schedule.ground_round. The fields are those of Trained."""
+
+    epoch: int
+    ranges: Ranges
+    model_version: int
+    model_hash: int
+    checksum: int
+
+
 class Stored(SatelliteEvent, frozen=True):
     """Received tiles were appended and synced. segment holds them in the order of ranges."""
 
@@ -347,6 +357,7 @@ AnyEvent = (
     | StateStored
     | ModelEncoded
     | Trained
+    | GroundTrained
     | Stored
     | SegmentSynced
     | SegmentRemoved

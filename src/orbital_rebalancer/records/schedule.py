@@ -5,6 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import TRAINING, HopKind
+from orbital_rebalancer.records.ground import GroundRound
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.transfers import OpenTransfers
@@ -75,6 +76,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The share of the reports that recent rounds have repeatedly lost, before any amendment."""
     repair_end_s: float | None = None
     """For an amendment in orbit, when the leader's step begins."""
+    ground_counts: IntArray | None = None
+    """The ground's tiles by class, if it owns any."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):
@@ -95,7 +98,7 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
       A relay's hop starts and ends at least one fragment after the hop before it has arrived.
     - TILES hops may go on after the reports and after deadline_s. In a later epoch they yield to
       that epoch's hops.
-    - A source sends at most its held_counts, and only a restoration touches a ground station.
+    - A source sends at most its held_counts, and only a restoration or a downlink has a station.
     - An amendment in orbit has the start_s and deadline_s of its epoch's plan. Its hops lie between
       that plan's last report and its step, on links that no tiles use.
     - No satellite falls below its energy floor or exceeds its storage.
@@ -140,6 +143,16 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     strategy_search_s: float | None = None
     path_search_s: float | None = None
     """The start_s of the plans whose searches chose this strategy, and this successor."""
+    ground_round: GroundRound | msgspec.UnsetType = msgspec.UNSET
+    """If set, the ground is the round's only trainer, and training is empty."""
+
+    @property
+    def has_round(self) -> bool:
+        return len(self.training) > 0 or bool(self.ground_round)
+
+    def get_trainer_counts(self) -> IntArray:
+        """Return sample_counts, or the one row of the ground if it trains."""
+        return self.ground_round.sample_counts[None] if self.ground_round else self.sample_counts
 
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""

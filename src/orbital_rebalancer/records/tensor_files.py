@@ -5,7 +5,7 @@ A file is named VERSION-KIND-SHA256.safetensors, after its model version and its
 
 import hashlib
 import re
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias, get_args
 
 import msgspec
 import numpy as np
@@ -16,7 +16,10 @@ from orbital_rebalancer.records.updates import PackedUpdate
 
 NamedTensors: TypeAlias = dict[str, NDArray[Any]]
 
-FILE_NAME_PATTERN = re.compile(r"(\d+)-(model|state|update|report)-([0-9a-f]{64})\.safetensors")
+FileKind: TypeAlias = Literal["model", "state", "update", "report", "tiles", "buffer"]
+FILE_NAME_PATTERN = re.compile(
+    rf"(\d+)-({'|'.join(get_args(FileKind))})-([0-9a-f]{{64}})\.safetensors"
+)
 FROZEN_RANGES_NAME = "frozen_ranges"
 """In an update's file, for the checker: each frozen range's offset and size. Since format 4."""
 
@@ -35,10 +38,11 @@ class TensorFiles(msgspec.Struct, frozen=True, omit_defaults=True):
     """An entry of format version 1 has no files, and holds their tensors itself."""
 
 
-def build_file_name(
-    version: int, kind: Literal["model", "state", "update", "report"], data: bytes
-) -> str:
-    """A report is a checkpoint that awaits its evaluation. Its version is the next one."""
+def build_file_name(version: int, kind: FileKind, data: bytes) -> str:
+    """A report is a checkpoint that awaits its evaluation. Its version is the next one.
+
+    So is that of the ground's tiles and buffer (records/ground.py).
+    """
     return f"{version:05d}-{kind}-{hashlib.sha256(data).hexdigest()}.safetensors"
 
 

@@ -34,6 +34,8 @@ def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) ->
     arrivals_s[has_contact] += contacts["light_s"][hops["contact"][has_contact]]
     ends_s = np.maximum.accumulate(np.append(schedule.start_s, arrivals_s.clip(max=end_s)))
     link_s = float((ends_s[1:] - np.maximum(hops["start_s"], ends_s[:-1])).clip(0).sum())
+    if ground_round := schedule.ground_round:  # The ground trains while its downlinks are busy.
+        return TimeUse(total_s - (rest_s := max(end_s - ground_round.end_s, 0)), rest_s)
     if len(training) == 0:
         epoch_s = schedule.deadline_s - schedule.start_s
         is_paused = 2 * schedule.paused_satellite_s > epoch_s * len(schedule.eligible)

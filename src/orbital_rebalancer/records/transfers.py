@@ -20,6 +20,7 @@ from orbital_rebalancer.records.arrays import (
     TRANSFER,
     HopKind,
 )
+from orbital_rebalancer.records.ground import select_reported
 
 if TYPE_CHECKING:
     from orbital_rebalancer.records.schedule import Schedule
@@ -65,7 +66,7 @@ def count_transferred(transfers: RecordArray, shape: tuple[int, ...]) -> IntArra
     counts, is_move = np.zeros((3, *shape), np.int64), transfers["source"] < shape[0]
     for table, rows, end in (
         (counts[0], transfers[is_move], "source"),
-        (counts[1], transfers[is_move], "target"),
+        (counts[1], transfers[is_move & (transfers["target"] < shape[0])], "target"),
         (counts[2], transfers[~is_move], "target"),
     ):
         np.add.at(table, (rows[end], rows["class_index"]), rows["tile_count"])
@@ -128,13 +129,18 @@ class OpenTransfers(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             hop_epochs=np.append(self.hop_epochs, np.full(len(hops), epoch)),
         )
 
-    def count_due_fragments(self, hops: RecordArray, satellite_count: int) -> IntArray:
-        """Return, per row, the leading fragments that arrive before its target's REDUCE hop."""
+    def count_due_fragments(
+        self, hops: RecordArray, satellite_count: int, deadline_s: float = -np.inf
+    ) -> IntArray:
+        """Return, per row, the leading fragments that arrive before its target's REDUCE hop.
+
+        On the ground, those that arrive by deadline_s are due.
+        """
         rows, spans, reports = self.rows, self.spans, hops[hops["kind"] == HopKind.REDUCE]
-        report_times_s: FloatArray = np.full(satellite_count, -np.inf)
+        report_times_s: FloatArray = np.append(np.full(satellite_count, -np.inf), deadline_s)
         report_times_s[reports["source"]] = reports["start_s"]
         indices = rows["id"].searchsorted(spans["transfer_id"])
-        times_s = report_times_s[rows["target"][indices]]
+        times_s = report_times_s.take(rows["target"][indices], mode="clip")
         is_late = times_s < spans["last_arrival_s"]
         spans, start_s = spans[is_late], spans["first_arrival_s"][is_late]
         shares = np.maximum((times_s[is_late] - start_s) / (spans["last_arrival_s"] - start_s), 0)
@@ -152,7 +158,7 @@ class OpenTransfers(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     ) -> Self:
         """Return what stays open after a commit at time_s with reported[N] and rewinds."""
         rows, spans = self.rows.copy(), self.spans[self.spans["last_arrival_s"] > time_s]
-        is_reported = reported[rows["target"]]
+        is_reported = select_reported(reported, rows["target"])
         rows["settled_tile_count"][is_reported] = due_counts[is_reported] // FRAGMENT_COUNT
         is_open = np.ones(len(rows), bool)
         for transfer_id, fragment_count in rewinds:

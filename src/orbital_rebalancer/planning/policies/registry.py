@@ -20,7 +20,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 def build_policy(name: str, label_counts: IntArray, table_counts: IntArray | None) -> Policy | None:
     """Return the policy that fixes the demand, if any. The loader has rejected malformed names."""
     match name.split(":", 1):
-        case ["planned" | "none" | "free"]:
+        case ["planned" | "none" | "free" | "downlink"]:
             return None
         case ["full" | "full-first"]:
             targets = compute_balanced_counts(label_counts)

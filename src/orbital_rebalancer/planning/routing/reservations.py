@@ -75,7 +75,11 @@ class Reservations:
 
         self.node_count, energy = len(world.node_names), world.energy
         source, target, tile_s = links.source, links.target, tile_bits / links.rate_bps
-        powers_w = pad_stations(energy.transmit_w, 0)[source], energy.receive_w[target]
+        transmit_w, receive_w = (
+            pad_stations(energy.transmit_w, 0),
+            pad_stations(energy.receive_w, 0),
+        )
+        powers_w = transmit_w[source], receive_w[target]
         self.costs = TileCosts(tile_s, *(power_w * tile_s / HOUR_S for power_w in powers_w))
         durations_s = np.minimum(links.end_s - links.start_s, state.end_s - state.start_s)
         self.min_spans_s = np.minimum(tile_s, TUNING.min_span_share * durations_s)

@@ -1,0 +1,36 @@
+"""The ground as an owner of tiles. Its index among the owners is satellite_count.
+
+A transfer to any station ends at the ground. The ground needs no report: its receipt covers what
+has arrived by the epoch's deadline, and Commit.ground_files names the stored tiles.
+"""
+
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
+
+TILE_IDS_NAME, RECORDS_NAME = "tile_ids", "records"
+"""The tensors of a file of tiles: ascending ids, and the record (records/tiles.py) of each."""
+
+
+class GroundRound(msgspec.Struct, frozen=True):
+    """The ground trains from start_s to end_s, on tiles that it owned before the epoch."""
+
+    start_s: float
+    end_s: float
+    sample_counts: IntArray
+    """Per class."""
+
+
+class GroundFiles(msgspec.Struct, frozen=True):
+    """Tensor files that are durable before their commit."""
+
+    tiles: str
+    """Exactly the tiles that the commit hands off to the ground, or empty. It is never deleted."""
+    buffer: str
+    """What open transfers have delivered, and the client state. It replaces the previous one."""
+
+
+def select_reported(reported: BoolArray, nodes: IntArray) -> BoolArray:
+    """Return reported[nodes], and True for the ground."""
+    return np.asarray(np.append(reported, True)[np.minimum(nodes, len(reported))])
