@@ -78,6 +78,9 @@ class CommittedState:
     slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
+    ground_tile_files: tuple[str, ...] = ()
+    ground_buffer_file: str = ""
+    """See GroundFiles."""
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -102,6 +105,10 @@ class CommittedState:
     def restorable_counts(self) -> IntArray:
         """Per satellite and class, the missing tiles that the ground can uplink."""
         return np.asarray(self.ownership.counts[1] * self.has_archive)
+
+    def list_ground_files(self) -> list[str]:
+        """Return the tensor files that hold the ground's tiles."""
+        return list(filter(None, (self.ground_buffer_file, *self.ground_tile_files)))
 
     def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
         """Return the state after commit, which ends the epoch that plan began."""
@@ -130,7 +137,8 @@ class CommittedState:
         )
         sample_count = self.sample_count
         if outcome := commit.get_round():
-            has_trained[outcome.contributions["satellite"]] = True
+            trainers = outcome.contributions["satellite"]
+            has_trained[trainers[trainers < len(has_trained)]] = True
             sample_count += int(outcome.contributions["sample_count"].sum())
         has_trained[commit.lost["satellite"]] = False
         committed = replace(
@@ -162,6 +170,9 @@ class CommittedState:
             spent_wh=self.spent_wh + commit.energy_wh + commit.bundle_energy_wh,
             planner_state=plan.schedule.planner_state,
         )
+        if files := commit.ground_files:
+            names = self.ground_tile_files + (files.tiles,) * bool(files.tiles)
+            committed = replace(committed, ground_tile_files=names, ground_buffer_file=files.buffer)
         return committed._add_version(commit.model, commit.time_s) if commit.model else committed
 
     def _add_loss_share(self, plan: Plan, commit: Commit) -> tuple[float, ...]:
@@ -210,7 +221,7 @@ class CommittedState:
     def build_snapshot(self) -> PlannerInput:
         """Return the planner's view of this state."""
         ranges, range_counts = list_kept_ranges(self.ownership, self.retained, self.has_archive)
-        retained_counts = None
+        retained_counts, ground_counts = None, self.ownership.ground_counts
         if len(unreleased := select_unreleased(self.retained)):
             firsts, stops, satellites, _ = unreleased.T
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
@@ -223,6 +234,7 @@ class CommittedState:
             time_s=self.time_s,
             round_count=self.round_count,
             held_counts=self.ownership.counts[0],
+            ground_counts=ground_counts if ground_counts.any() else None,
             missing_counts=self.restorable_counts,
             range_counts=(ranges.shape[1] * range_counts + 1) // 2,
             levels_wh=self.levels_wh,

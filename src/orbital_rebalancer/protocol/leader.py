@@ -31,6 +31,7 @@ from orbital_rebalancer.protocol.effects import (
 )
 from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.ground_owner import GroundOwner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import (
     Lookahead,
@@ -89,6 +90,7 @@ class Leader:
         self._inherited_plan_ids: set[bytes] = set()
         self._log = GroundLog(config, term)
         self._stopping, self.server = self._log.stopping, self._log.server
+        self._ground = GroundOwner(config, self.server)
         self._lookahead: Lookahead | None = None
         self._is_speculative = True
         self._get_restoration_planner = cache(config.build_restoration_planner)
@@ -113,6 +115,7 @@ class Leader:
                 msgspec.structs.replace(self._config.genesis, files=files)
             )
         elif self._log.finish is None:
+            yield from self._ground.recover_tiles(self.committed)
             yield from self.server.recover_state()
             if finish := self._log.suspended_finish:
                 yield from self._append_finish((finish.status, finish.reason))
@@ -225,26 +228,29 @@ class Leader:
             has_min_participation = outcome.has_min_participation(settings.min_contributor_share)
             if not has_min_participation and len(outcome.plans) == len(self._log.open_plans):
                 yield from self._amend_if_useful(outcome)
-        model, update_sum = None, outcome.total.update_sum
-        diverged_count = outcome.count_diverged()
-        has_model = has_min_participation and not diverged_count
+        plan, diverged_count = outcome.plans[0], outcome.count_diverged()
         commit = outcome.build_commit(self._log.head_hash, None)
+        commit, terms = self._ground.add_handoffs(commit, outcome.ledger), None
+        if has_min_participation and not diverged_count:
+            assert outcome.total.update_sum is not None, "min_participation needs a contributor"
+            terms = outcome.total.update_sum, outcome.list_contributions()
+        elif plan.schedule.ground_round and commit.missed_hops[0] is not None:  # else it was down
+            terms = yield from self._ground.train_round(plan, committed)
+            diverged_count = int(terms is None)
+        model, has_model = None, terms is not None
         if self._lookahead is not None:
             correct_prediction = self._lookahead.correct_prediction
             yield RunInBackground(
                 partial(correct_prediction, commit, has_model, config.read_clock_s)
             )
-        if has_model:
-            assert update_sum is not None, "min_participation needs at least one contributor"
-            recipe, contributions = (
-                outcome.plans[0].schedule.get_recipe(),
-                outcome.list_contributions(),
-            )
-            model = yield from self.server.apply_round(recipe, update_sum, contributions)
+        commit = yield from self._ground.store_tiles(commit, outcome.ledger)
+        if terms is not None:
+            model = yield from self.server.apply_round(plan.schedule.get_recipe(), *terms)
         wall_s = self._log.measure_epoch_wall_s()
         commit = msgspec.structs.replace(commit, model=model, wall_s=wall_s)
         commit = msgspec.structs.replace(commit, diverged_count=diverged_count or msgspec.UNSET)
         yield from self._log.append_record(commit)
+        self.server.ground_files = self.committed.list_ground_files()
 
     def _amend_if_useful(self, outcome: EpochOutcome) -> Effects[None]:
         """Log an amendment if updates that a failed relay or leader lost can complete the round."""
@@ -253,7 +259,7 @@ class Leader:
         is_too_late = outcome.deadline_s + outcome.outage_s >= horizon_s
         if len(outcome.plans) > MAX_AMENDMENT_COUNT or is_too_late:
             return
-        if not _has_current_codecs(outcome.plans[0]):
+        if not (_has_current_codecs(outcome.plans[0]) and len(outcome.plans[0].schedule.training)):
             return
         targets = outcome.find_amendment_targets()
         if not outcome.has_min_participation(min_participation, targets):
@@ -306,8 +312,9 @@ class Leader:
         )
         yield from publish_plan(self.server, tag, plan, header, parts)
         yield from self._send_restorations(tag, plan, outcome.ledger)
-        reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers)
-        yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks)
+        reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers, config.slot)
+        streams = self._ground.start_epoch(tag, schedule, outcome.ledger)
+        yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks, False, streams)
         if (
             plan.attempt == 0
             and not (self._stopping.awaits_only_tiles or committed.lease)
@@ -317,7 +324,9 @@ class Leader:
                 config.planner, config.energy, committed, plan, self._is_speculative
             )
             yield RunInBackground(partial(self._lookahead.prepare_next_epoch, config.read_clock_s))
-        missed_hops = yield from receive_reports(outcome, round_header, self._verify_base_hashes)
+        missed_hops = yield from receive_reports(
+            outcome, round_header, self._verify_base_hashes, self._ground.receive_chunk
+        )
         if missed_hops is not None:
             outcome.add_missed_hops(missed_hops)
 

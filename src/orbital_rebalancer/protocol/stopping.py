@@ -91,6 +91,7 @@ class StoppingRule:
         """Whether the next epoch only polls and restores: after the target, or without any tile."""
         committed = self._committed
         has_tiles = committed.has_archive or committed.ownership.counts[0].any()
+        has_tiles = has_tiles or committed.ownership.ground_counts.any()
         return self.is_restoring or (not has_tiles and self.awaits_satellites)
 
     @property
@@ -276,9 +277,11 @@ class StoppingRule:
         if schedule.get_recipe().stage is not Stage.WHOLE:
             return  # A smaller stage that stalls is released. Only the whole model can plateau.
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
-        is_reached = schedule.eligible.copy()
+        is_reached = schedule.eligible | bool(schedule.ground_round)
         is_reached[list(schedule.standbys)] = True
-        self._detector.add_round(counts, committed.silent, is_reached, schedule.sample_counts)
+        self._detector.add_round(
+            counts, committed.silent, is_reached, schedule.get_trainer_counts()
+        )
 
     def _find_plateau(self, margin: float, loss: float) -> Stop | None:
         """Pass the newest version to the detector."""

@@ -29,6 +29,7 @@ from orbital_rebalancer.base.arrays import (
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.facts import FactRecord, Inventories
 from orbital_rebalancer.records.facts import StoppingLimits as StoppingLimits
+from orbital_rebalancer.records.ground import GroundFiles
 from orbital_rebalancer.records.schedule import MeasuredRate, Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.transfers import ROW_BITS
@@ -198,6 +199,9 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The slow links and processors that the reports name, if any."""
     loss_share: float | msgspec.UnsetType = msgspec.UNSET
     """In orbit, the share of the trainers whose update or report the first attempt lost, if any."""
+
+    ground_files: GroundFiles | msgspec.UnsetType = msgspec.UNSET
+    """Set from the first tile on that reaches the ground."""
 
     def get_measured_rates(self) -> tuple[MeasuredRate, ...]:
         return self.measured_rates or ()

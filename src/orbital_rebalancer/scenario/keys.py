@@ -99,7 +99,8 @@ def suggest_key(name: str) -> str:
             ratio = max(ratio, _MIN_KEY_SIMILARITY)
         return ratio + 0.2 * (difflib.SequenceMatcher(None, section, key_section).ratio() > 0.7)
 
-    nearest = max(get_keys(), key=compute_similarity)
+    keys = get_keys()  # Of two equally similar keys, an optional one is the less likely.
+    nearest = max(keys, key=lambda key: (compute_similarity(key), keys[key].default is not None))
     if compute_similarity(nearest) >= _MIN_KEY_SIMILARITY:
         return f" Did you mean {nearest!r}?"
     if fields := [key.rpartition(".")[2] for key in get_keys() if key.startswith(f"{section}.")]:

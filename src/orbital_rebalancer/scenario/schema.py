@@ -113,7 +113,7 @@ class LinkSettings(Section, frozen=True):
 
 
 class GroundSettings(Section, frozen=True):
-    """Ground stations. They are interconnected, and never own, relay or train on tiles."""
+    """Ground stations. They are interconnected, and own tiles only if `tiles_per_s` is set."""
 
     rate_bps: Annotated[Positive, describe_key("Rate of one ground link.")] = 1.0e9
     uplink_rate_bps: Annotated[
@@ -146,6 +146,10 @@ class GroundSettings(Section, frozen=True):
     archive: Annotated[
         bool, describe_key("Whether the ground has a copy of every tile, and uplinks lost ones.")
     ] = True
+    tiles_per_s: Annotated[
+        Positive | None,
+        describe_key("If set, the ground may own tiles, and trains on them at this nominal rate."),
+    ] = None
 
 
 class EnergySettings(Section, frozen=True):
