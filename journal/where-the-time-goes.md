@@ -1,9 +1,74 @@
 # Where the time goes
 
-## The questions
+The main job is `run examples/orbit.toml --check --seed 312` with an empty cache: 600 satellite processes, 70 epochs, 68 rounds.
+`benchmarks/timeline` records every handler, sync and socket write of every process, with its CPU time and its wait for a core
+(`/proc/self/schedstat`). The machine was an idle virtual one with 32 cores of an AMD EPYC, 64 GiB and ext4. Each figure is from one run.
 
-1. On 32 idle cores, do the processes of the reference run compute or wait, and for what?
-2. Does a relay wait behind training steps? Compare short time slices for relays with the present long ones.
+The questions, written before the runs:
+
+1. Do the processes compute or wait, and for what?
+2. Does a relay wait behind training steps? Compare short time slices for relays with the long ones.
 3. What breaks first with 2,800 satellites, and with the 10,476 of Starlink, on one such machine?
 
-Each needs one idle machine with 32 cores and 64 GiB.
+## The first table, at e44cc8d8
+
+The run took **36.9 s and 240 s of CPU time** (38.1 s and 250 s with tracing). **The limit is about 7 s.** It counts 0.6 s of imports,
+1.2 s to decode the images, 0.3 s to fork and end 600 processes, 0.8 s for `check`, and 70 epochs of 58 ms. An epoch cannot be shorter than
+its chains: a debit is synced before each of 32 levels of the descent (0.3 ms each), 65 messages follow each other (0.1 ms), one
+satellite trains (1 ms), 15 parcel hops need four syncs and six messages each (1.8 ms), and the leader steps and logs twice (14 ms).
+The floor of 28 s of CPU time is no bound on 32 cores.
+
+| Phase | Total, s | 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| Start | 4.1 | 4.11 s | 4.14 s | 4.14 s | No tail. All wait for 3.4 s of serial work, and for the last fork. |
+| The first search | 6.6 | | | 10.7 s | One core rolls out three candidates. The forecast's process repeats that. |
+| Broadcast | 7.8 | 55 ms | 97 ms | 112 ms | It is 32 levels below the leader. |
+| Training | 0.1 | 57 ms | 99 ms | 114 ms | It got the plan last. |
+| Reduction | 2.8 | 81 ms | 117 ms | 154 ms | The leader waits for a chain of 33 reports. |
+| Serial work between epochs | 12.1 | 170 ms | 250 ms | 341 ms | Epochs with more parcel hops. The percentiles are over epochs. |
+| End and results | 1.7 | 34.54 s | 34.58 s | 34.95 s | The last is the process that verifies the stores. |
+| `check` | 0.8 | | | 36.0 s | |
+
+The times of an epoch count from its first plan, and are means over the epochs. No satellite is slow, and none has more work.
+
+| Single requests | Count | Median, ms | Slowest 1%, ms |
+|---|---|---|---|
+| A plan's handler | 41,925 | 3.0 | 10.3 |
+| A training step | 41,094 | 2.0 | 9.3 |
+| A report's handler | 41,925 | 0.4 | 1.2 |
+| A sync | 58,350 | 1.2 | 6.9 |
+| A socket write | 119,418 | 0.06 | 0.16 |
+| A parcel hop | 1,063 | 7.0 | 22.9 |
+| An append to the log | 1,533 | 0.9 | 2.5 |
+
+| The satellites' time in an epoch | Until 90% have reported | In the tail |
+|---|---|---|
+| Computing | 2.7% | 0.2% |
+| Sending | 0.1% | 0.0% |
+| On disk | 1.5% | 0.0% |
+| Waiting for a core | 0.8% | 0.0% |
+| Waiting for the plan | 44.3% | 0.0% |
+| Waiting for children | 15.1% | 2.6% |
+| Finished | 35.5% | 97.2% |
+| **Cores in use** | **59%** | **5%** |
+
+Between epochs, one core of 32 works. Over the run, 20% of the cores are in use.
+
+| An epoch's critical path | Handlers | CPU, ms | Waiting for a core, ms | Blocked in a sync, ms | Wake-ups, ms |
+|---|---|---|---|---|---|
+| Plans | 32 | 44 | 15 | 40 | 1 |
+| Training | 31 | 11 | 2 | 0 | 1 |
+| Reports | 33 | 29 | 0 | 0 | 11 |
+
+**The processes mostly wait**, for three serial things: the first search, the chain through the tree, and the parcel hops.
+Training takes a third of the CPU time, but hardly delays anything. The earlier guess that relays wait behind training steps was wrong: with slices of
+2 ms for relays and 100 ms for training, the run took 37.3 s, and the path waited 21 ms for a core instead of 18.
+
+## Other jobs at that commit
+
+| Job | Wall-clock time | CPU time | Where it goes |
+|---|---|---|---|
+| `pairwise`, 948 epochs | 70.9 s | 84 s | All serial. An epoch takes 63 ms: the leader's handlers 24, waiting for the planner 9, training 4, routing 4, hops 4, appends 4. The first search takes 3.7 s, and the results and `check` 3.6 s. |
+| 2,800 satellites, 42 rounds | 69.5 s | 904 s | Start 15 s, of which 4.2 s forecast the memory, and forks take 4.9 s. An epoch takes 648 ms with 71% of the cores in use, and 313 ms of serial work. Ending the processes takes 4.5 s, and `check` 2.9 s. |
+| 5,400 satellites | Ran out of memory in round 7 | | A satellite took 12 MiB: 10.0 of private pages, 1.3 of page tables and 0.6 of other kernel memory. The estimate had admitted the run. |
+| 10,476 satellites | Not started | | The estimate is 110 GiB. The launcher also needs 31,940 descriptors, and the machine allowed 20,000. |
