@@ -149,8 +149,8 @@ def test_a_bad_row_is_refused_with_its_number(
 
 
 def test_unusable_manifests_are_refused(rows, write_scenario):
-    with pytest.raises(InputError, match="capture_time_s is not supported"):
-        load_archive(write_scenario([row | {"Capture time (min)": 0} for row in rows]))
+    with pytest.raises(InputError, match=r"row 2: capture_time_s = 6e\+08: expected seconds"):
+        load_archive(write_scenario([row | {"Capture time (min)": 1e7} for row in rows]))
     with pytest.raises(InputError, match="no row with split = 'test' for the classes C"):
         load_archive(write_scenario(rows[:-4]))
     with pytest.raises(InputError, match="above its storage_bytes"):

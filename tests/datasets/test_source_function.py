@@ -70,7 +70,7 @@ def test_a_changed_image_is_not_served_from_the_cache(items, load_items):
         ({"label": [0, 1]}, "expected one name or number"),
         ({"latitude_deg": 91, "longitude_deg": 0}, "expected -90 to 90"),
         ({"latitude_deg": 1}, "expected both"),
-        ({"capture_time_s": 0}, "the key capture_time_s is not supported"),
+        ({"capture_time_s": 1.8e9}, "expected seconds of mission time"),
     ],
 )
 def test_a_bad_item_is_refused_with_its_index(items, load_items, changes, message):

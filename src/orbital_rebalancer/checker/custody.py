@@ -4,6 +4,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.checker.captures import CaptureCheck
 from orbital_rebalancer.checker.chain import Durability
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
@@ -39,6 +40,7 @@ class CustodyContext(NamedTuple):
     has_faults: bool
     """The scenario injects faults, so a gap in the history may hide a DiskDamaged."""
     is_preinstalled: bool = False
+    captures: CaptureCheck | None = None
 
 
 class Custody:
@@ -49,7 +51,11 @@ class Custody:
     ) -> None:
         self._satellite, self._max_tile_count, self._findings = satellite, max_tile_count, findings
         self._log, ownership, self._history, self._leases, self._has_faults = context[:5]
-        self._is_preinstalled = context.is_preinstalled
+        self._is_preinstalled, self._captures = context.is_preinstalled, context.captures
+        self._unreported = self._captures and self._captures.list_unreported_tiles(satellite)
+        self._was_full = max_tile_count < 1
+        self._was_disturbed = False
+        """Whether its disk was ever damaged, or its history has had a gap."""
         self._ownership, self._owned = ownership, ownership.tiles[satellite]
         self._committed_changes = [
             (epoch, change)
@@ -81,6 +87,7 @@ class Custody:
         for restart, events in self._history.read_timeline(self._satellite):
             self._epoch = max(self._epoch, restart.epoch)
             self._follows_gap |= restart.follows_gap
+            self._was_disturbed |= restart.follows_gap or restart.follows_lost_file
             self._follows_lost_file |= restart.follows_lost_file
             for host_epoch, event in events:
                 if host_epoch > self._epoch:
@@ -97,6 +104,10 @@ class Custody:
 
     def check_commits(self) -> None:
         """Check the commits that rest on the replayed events."""
+        if self._captures:
+            may_skip = self._was_full or self._was_disturbed or self._ends_in_gap()
+            excuses = may_skip, self._has_faults
+            self._captures.check_reports(self._satellite, *excuses, self._findings)
         for epoch, change in self._owned.changes:
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),
@@ -171,6 +182,9 @@ class Custody:
             absent = unowned if self._held == owned else self._held.find_absent(ranges)
             require_empty(absent, "trained-absent-tile", epoch, "trained without holding")
             require_empty(find_repeated(ranges), "tile-trained-twice", epoch, "trained twice on")
+            if self._captures:
+                future = self._captures.find_future_tiles(ranges, event.start_s)
+                require_empty(future, "trained-before-capture", epoch, "trained on the future")
             self._check_frozen_weights(epoch)
         elif type(event) is Stored:
             repeated = self._held.find_present(event.ranges) + find_repeated(event.ranges)
@@ -180,7 +194,9 @@ class Custody:
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
             self._possibly_rolled_back.remove(event.ranges)
-            if (tile_count := count_tiles(self._held.list_ranges())) > self._max_tile_count:
+            tile_count = count_tiles(self._held.list_ranges())
+            self._was_full |= tile_count + 1 > self._max_tile_count
+            if tile_count > self._max_tile_count:
                 self._findings.add_violation(
                     "storage-exceeded",
                     f"epoch {event.epoch}: satellite {self._satellite} holds {tile_count} tiles, "
@@ -195,7 +211,7 @@ class Custody:
         elif type(event) is Recovered:
             self._apply_recovery(event)
         elif type(event) is DiskDamaged:
-            self._is_damaged = True
+            self._is_damaged = self._was_disturbed = True
             self._has_frozen_weights &= event.kind != "wipe_disk"
 
     def _check_frozen_weights(self, epoch: int) -> None:
@@ -227,6 +243,9 @@ class Custody:
             absent = self._held.find_absent(ranges)
             self._require_empty(absent, "deleted-absent-tile", epoch, "deleted without holding")
         self._held.remove(ranges)
+        if self._unreported and not self._was_disturbed:
+            evicted = self._unreported.find_present(ranges)
+            self._require_empty(evicted, "deleted-owned-tile", epoch, "deleted its unreported")
         if not self._log.genesis.has_archive:
             self._check_last_copies(ranges)
         durability = self._log.find_durability(event.base_epoch)
@@ -323,6 +342,7 @@ class Custody:
         if self._epoch > self._log.ground_epoch_count:  # another fork may own any copy
             self._ever_missing.add(self._held.find_absent(previous))
         has_evidence = self._shows_damage(event)
+        self._was_disturbed |= has_evidence
         if self._follows_gap and (self._is_damaged or has_evidence):
             for epoch, change in self._owned.changes:  # the gap may hide their Stored events
                 is_provisional = self._get_durable_epoch() < epoch <= self._epoch

@@ -22,7 +22,7 @@ class Change:
     targets: list[int] = field(default_factory=list)
     """Per range of sent."""
     received: Ranges = field(default_factory=list)
-    """Like sent, it includes restorations, and missing tiles that return from a copy."""
+    """Like sent, it includes restorations and returns of missing tiles. It also has captures."""
     returned: Ranges = field(default_factory=list)
     """The missing tiles among sent that returned from a copy, which may be the satellite's own."""
     unlisted_copies: Ranges = field(default_factory=list)
@@ -116,6 +116,8 @@ class Ownership:
                 self._apply_returns(epoch.commit, changes, moved)
                 for satellite, first, stop in epoch.commit.unlisted_copies:
                     changes[satellite].unlisted_copies.append((first, stop))
+                for report in epoch.commit.captures or ():
+                    changes[report.satellite].received += report.tiles
                 for satellite, change in changes.items():
                     self.tiles[satellite].changes.append((epoch.number, change))
         final_epoch = log.head.base_epoch

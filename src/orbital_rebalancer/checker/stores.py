@@ -45,6 +45,8 @@ In a job with references, the term of each tile is its reference instead of its 
 """
 
 _BLOCK_BYTES = 2**18
+_ID_COUNT = 2**31
+"""Bounds the ids of a job without initial tiles, which captures them."""
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
@@ -218,7 +220,7 @@ def verify_store(
     sizes = files.list_sizes()
     records, evidence = _read_journal(files, sizes.get(JOURNAL_NAME, 0))
     extents = _list_extents([SegmentAdded(0, 0, initial_ranges), *records])
-    selection = owned or TileSet([(0, class_offsets[-1])])
+    selection = owned or TileSet([(0, class_offsets[-1] or _ID_COUNT)])
     salvaged = {item.source: item.tiles for item in records if isinstance(item, SegmentSalvaged)}
     pieces: list[Piece] = []
     unindexed = TileSet()

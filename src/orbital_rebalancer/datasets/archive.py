@@ -45,14 +45,21 @@ class TileArchive:
     """
 
     def __init__(
-        self, dataset: Dataset, label_counts: IntArray, scenario: Scenario, world: World
+        self,
+        dataset: Dataset,
+        label_counts: IntArray,
+        scenario: Scenario,
+        world: World,
+        is_captured: bool = False,
     ) -> None:
+        """If is_captured, label_counts only lays out the ids, and no tile is an initial one."""
         self.spec = dataset.spec
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
         self.class_offsets = compute_class_offsets(self.label_counts)
         self._images = dataset.training_images
         self._tile_images = dataset.tile_images
         self._salt = compute_splitmix64(scenario.seed)
+        self.initial_counts = self.label_counts * (not is_captured)
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
         self._block_offsets = np.concatenate([[0], self.label_counts.T.cumsum()])
         planes = np.zeros(len(label_counts), np.int64)
@@ -75,7 +82,7 @@ class TileArchive:
     def list_tiles(self, satellite: int) -> IntArray:
         """Return the ids of a satellite's initial tiles, in ascending order."""
         first_ids = self._block_offsets[satellite : -1 : len(self.label_counts)]
-        return expand_ranges(first_ids, self.label_counts[satellite])
+        return expand_ranges(first_ids, self.initial_counts[satellite])
 
     def render_chunks(self, tile_ids: IntArray) -> Iterator[ByteArray]:
         """Yield the records of tile_ids, in chunks of bounded size."""

@@ -57,6 +57,7 @@ from orbital_rebalancer.datasets.units import (
     describe_class_units,
     describe_mixed_units,
 )
+from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
@@ -107,6 +108,8 @@ class Dataset:
     test_regions: NDArray[np.str_] | None = None
     """The region of each test tile, or "". None if the manifest has no regions."""
     manifest_columns: tuple[str, ...] = ()
+    captures: CaptureSchedule | None = None
+    """Set by place_tiles if the satellites capture their tiles during the job."""
 
 
 class _StoredDataset(msgspec.Struct):

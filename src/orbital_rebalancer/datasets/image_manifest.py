@@ -19,11 +19,12 @@ from orbital_rebalancer.scenario.tables import fold_name, read_table
 REQUIRED_COLUMNS = ("path", "label")
 TEXT_COLUMNS = ("label", "split", "satellite", "region")
 COORDINATE_LIMITS_DEG = {"latitude_deg": 90, "longitude_deg": 180}
-OPTIONAL_COLUMNS = (*TEXT_COLUMNS[1:], *COORDINATE_LIMITS_DEG)
+CAPTURE_TIME_COLUMN = "capture_time_s"
+MAX_CAPTURE_TIME_S = 1e8
+"""About three years. A larger value is probably a Unix time."""
+NUMBER_COLUMNS = (*COORDINATE_LIMITS_DEG, CAPTURE_TIME_COLUMN)
+OPTIONAL_COLUMNS = (*TEXT_COLUMNS[1:], *NUMBER_COLUMNS)
 SPLIT_NAMES = ("train", "validation", "test")
-CAPTURE_TIME_ERROR = (
-    "capture_time_s is not supported: every satellite holds its images at mission time 0. Remove it"
-)
 _SPLIT_ALIASES = {
     "training": "train",
     "val": "validation",
@@ -52,6 +53,7 @@ class ImageManifest:
     columns: tuple[str, ...]
     read_image: Callable[[int], SourceImage] | None = None
     """Returns the image of a function's item."""
+    capture_times_s: FloatArray | None = None
 
     def reject_row(self, row_index: int, cause: str) -> NoReturn:
         raise InputError(f"{self.describe_row(row_index)}: {cause}")
@@ -68,14 +70,15 @@ def has_placement_columns(columns: Container[str]) -> bool:
 
 def read_image_manifest(path: str) -> ImageManifest:
     table = read_table(path, REQUIRED_COLUMNS, OPTIONAL_COLUMNS)
-    if table.has_column("capture_time_s"):
-        raise InputError(f"{path}: the column {CAPTURE_TIME_ERROR}.")
     texts = {name: table.get_text(name) for name in TEXT_COLUMNS if table.has_column(name)}
     coordinates = {}
     if any(map(table.has_column, COORDINATE_LIMITS_DEG)):
         coordinates = {
             name: table.get_numbers(name, allow_empty=True) for name in COORDINATE_LIMITS_DEG
         }
+    capture_times_s = None
+    if table.has_column(CAPTURE_TIME_COLUMN):
+        capture_times_s = table.get_numbers(CAPTURE_TIME_COLUMN, allow_empty=True)
     return build_image_manifest(
         path,
         partial(_describe_table_row, path, table.row_numbers),
@@ -83,6 +86,7 @@ def read_image_manifest(path: str) -> ImageManifest:
         texts,
         coordinates,
         tuple(format_column_notice(path, table.list_unknown_columns())),
+        capture_times_s,
     )
 
 
@@ -97,6 +101,7 @@ def build_image_manifest(
     texts: dict[str, list[str]],
     coordinates: dict[str, FloatArray],
     notices: tuple[str, ...] = (),
+    capture_times_s: FloatArray | None = None,
 ) -> ImageManifest:
     """Validate the columns. coordinates has both keys of COORDINATE_LIMITS_DEG, or is empty."""
     texts = {
@@ -115,8 +120,13 @@ def build_image_manifest(
         coordinates_deg,
         _unify_spellings(texts["region"]) if "region" in texts else None,
         notices,
-        (*texts, *coordinates),
+        (*texts, *coordinates, *[CAPTURE_TIME_COLUMN] * (capture_times_s is not None)),
+        capture_times_s=capture_times_s,
     )
+    if capture_times_s is not None:
+        for row in np.flatnonzero(abs(capture_times_s) > MAX_CAPTURE_TIME_S)[:1]:
+            cause = f"capture_time_s = {capture_times_s[row]:g}: expected seconds of mission time"
+            manifest.reject_row(row, f"{cause}, up to {MAX_CAPTURE_TIME_S:g}.")
     if "" in manifest.labels:
         manifest.reject_row(manifest.labels.index(""), "label has no value: expected a class name.")
     for row in np.flatnonzero(splits < 0)[:1] if splits is not None else ():

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.image_manifest import has_placement_columns
@@ -53,13 +53,56 @@ def list_landcover_notices(data: DataSettings, manifest_columns: Sequence[str] =
 
 def compute_track_mixes(data: DataSettings, class_names: Sequence[str], world: World) -> FloatArray:
     """Return class shares over the data.track_duration_s before mission time 0."""
+    times_s = np.linspace(-data.track_duration_s, 0, TRACK_POINT_COUNT)
+    percent, weights = _read_landcover(data, class_names)
+    covers, is_propagated = _look_up_covers(percent, world, times_s)
+    cover_totals = covers.sum(1, np.float64, where=is_propagated[..., np.newaxis])
+    class_totals = np.einsum("sk,kc->sc", cover_totals, weights)
+    totals = class_totals.sum(axis=1, keepdims=True)
+    _require_cover(totals, world, "data.track_duration_s")
+    return np.asarray(class_totals / totals)
+
+
+def draw_track_labels(
+    data: DataSettings,
+    class_names: Sequence[str],
+    world: World,
+    times_s: FloatArray,
+    rng: np.random.Generator,
+) -> IntArray:
+    """Return [satellite, time]: a class drawn from the land cover below the satellite.
+
+    Over land cover without a class, it is drawn from the satellite's other images.
+    """
+    percent, weights = _read_landcover(data, class_names)
+    labels = np.empty((world.satellite_count, len(times_s)), np.int64)
+    for first in range(0, len(times_s), TRACK_POINT_COUNT):
+        points = slice(first, first + TRACK_POINT_COUNT)
+        covers, is_propagated = _look_up_covers(percent, world, times_s[points])
+        bounds = (covers @ weights).cumsum(axis=2)
+        draws = rng.random(is_propagated.shape) * bounds[..., -1]
+        has_class = is_propagated & (bounds[..., -1] > 0)
+        labels[:, points] = np.where(has_class, (bounds > draws[..., None]).argmax(axis=2), -1)
+    _require_cover((labels >= 0).sum(axis=1), world, "data.capture_duration_s")
+    for row in labels:
+        row[row < 0] = rng.choice(row[row >= 0], np.count_nonzero(row < 0))
+    return labels
+
+
+def _require_cover(totals: FloatArray | IntArray, world: World, duration_key: str) -> None:
+    if not totals.all():
+        raise InputError(
+            f"the ground track of {world.node_names[totals.argmin()]} has no land cover that maps "
+            f"to a class. Raise {duration_key} or extend data.landcover_classes"
+        )
+
+
+def _read_landcover(
+    data: DataSettings, class_names: Sequence[str]
+) -> tuple[FloatArray, FloatArray]:
+    """Return percent[row, column, land-cover class], and the result of _build_weights."""
     if data.landcover is None:
         raise InputError('data.skew = "ground_track" needs a grid file in data.landcover')
-    subpoints = world.get_subpoints(np.linspace(-data.track_duration_s, 0, TRACK_POINT_COUNT))
-    if subpoints is None:
-        raise InputError(
-            'data.skew = "ground_track" needs orbits, but the scenario has only tables'
-        )
     arrays = read_npz(Path(data.landcover), ARRAY_NAMES)
     percent, cover_names = arrays["percent"], arrays["class_names"].astype(str).ravel().tolist()
     if percent.shape[2:] != (len(cover_names),) or not percent.size:
@@ -69,22 +112,23 @@ def compute_track_mixes(data: DataSettings, class_names: Sequence[str], world: W
         )
     if percent.dtype.kind not in "iuf" or not ((percent >= 0) & (percent <= 100)).all():
         raise InputError(f"{data.landcover}: percent must hold numbers from 0 to 100")
-    weights = _build_weights(data.landcover_classes or {}, cover_names, class_names)
+    return percent, _build_weights(data.landcover_classes or {}, cover_names, class_names)
 
+
+def _look_up_covers(
+    percent: FloatArray, world: World, times_s: FloatArray
+) -> tuple[FloatArray, BoolArray]:
+    """Return the cell of percent below each [satellite, time], and whether it is valid."""
+    if (subpoints := world.get_subpoints(times_s)) is None:
+        raise InputError(
+            'data.skew = "ground_track" needs orbits, but the scenario has only tables'
+        )
     is_propagated = np.isfinite(subpoints[0] + subpoints[1])  # SGP4 can fail before mission time 0
     latitudes_deg, longitudes_deg = np.nan_to_num(subpoints)
     row_count, column_count, _ = percent.shape
     rows = np.minimum(((90 - latitudes_deg) / 180 * row_count).astype(int), row_count - 1)
     columns = ((longitudes_deg + 180) / 360 * column_count).astype(int) % column_count
-    cover_totals = percent[rows, columns].sum(1, np.float64, where=is_propagated[..., np.newaxis])
-    class_totals = np.einsum("sk,kc->sc", cover_totals, weights)
-    totals = class_totals.sum(axis=1, keepdims=True)
-    if not totals.all():
-        raise InputError(
-            f"the ground track of {world.node_names[totals.argmin()]} has no land cover that maps "
-            "to a class. Raise data.track_duration_s or extend data.landcover_classes"
-        )
-    return np.asarray(class_totals / totals)
+    return percent[rows, columns], is_propagated
 
 
 def _build_weights(

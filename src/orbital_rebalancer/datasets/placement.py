@@ -6,7 +6,14 @@ import numpy as np
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.capture import (
+    draw_capture_times,
+    draw_track_captures,
+    hide_labels,
+    list_satellites,
+)
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.image_manifest import ImageManifest
 from orbital_rebalancer.datasets.regions import cluster_images
@@ -15,7 +22,9 @@ from orbital_rebalancer.datasets.skew import (
     divide_classes,
     require_storable_counts,
 )
+from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.keys import suggest_name
+from orbital_rebalancer.scenario.paths import TABLE_PREFIX
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import find_names
 
@@ -23,21 +32,51 @@ MAX_TRACK_DISTANCE_KM = 500.0
 """From a ground track to an image: about 45 degrees off nadir at an altitude of 500 km."""
 SEARCHED_DAY_COUNT = 16
 TRACK_POINTS_PER_ORBIT = 720
+MIN_SLOT_S, MAX_SLOT_COUNT = 300.0, 300
+"""Capture times are rounded up to such slots, each of which needs one search for passes."""
 _MEAN_EARTH_RADIUS_KM = 6371.0
 _MAX_TRACK_ANGLE = MAX_TRACK_DISTANCE_KM / _MEAN_EARTH_RADIUS_KM
 _RANDOM_PURPOSE = int.from_bytes(b"rows")
 
 
 def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dataset, IntArray]:
-    """Return the data set, with tile_images if it has a manifest, and int64[satellite, class]."""
+    """Return the data set, with tile_images if it has a manifest, and int64[satellite, class].
+
+    If the tiles are captured, only Dataset.captures has their labels, and the counts hide them.
+    """
+    dataset, counts, times_s = _place_tiles(scenario, dataset, world)
+    if times_s is None and (duration_s := scenario.data.capture_duration_s):
+        times_s = draw_capture_times(counts, duration_s, scenario.seed)
+    if times_s is None:
+        return dataset, counts
+    if times_s.size:
+        raise InputError("data.capture_duration_s or capture_time_s is not supported yet.")
+    policy = scenario.planner.policy
+    if policy == "free" or policy.startswith(TABLE_PREFIX):
+        raise InputError(
+            f"planner.policy = {policy!r} needs every tile at mission time 0, but "
+            "data.capture_duration_s or capture_time_s is set. Choose another policy."
+        )
+    captures = CaptureSchedule(counts, times_s)
+    return dataclasses.replace(dataset, captures=captures), hide_labels(counts)
+
+
+def _place_tiles(
+    scenario: Scenario, dataset: Dataset, world: World
+) -> tuple[Dataset, IntArray, FloatArray | None]:
+    """Also return CaptureSchedule.times_s, if the placement determines them."""
     if dataset.manifest_rows is None:
         if scenario.data.plane_images == "clustered":
             dataset = cluster_images(dataset, len(np.unique(world.plane_indices)))
-        return dataset, build_label_counts(scenario, dataset.spec.class_names, world)
+        data, class_names = scenario.data, dataset.spec.class_names
+        if data.capture_duration_s and data.skew == "ground_track" and not data.label_counts:
+            return dataset, *draw_track_captures(scenario, class_names, world)
+        return dataset, build_label_counts(scenario, class_names, world), None
     (manifest, rows), labels = dataset.manifest_rows, dataset.training_labels
     class_count = dataset.spec.class_count
     # The images of a class are in the order of their hashes, so the order of rows has no effect.
     ranks = np.random.default_rng([scenario.seed, _RANDOM_PURPOSE]).permutation(len(rows))
+    times_s = _get_capture_times(scenario, manifest, rows)
     if manifest.satellites is None and manifest.coordinates_deg is None:
         class_sizes = np.bincount(labels, minlength=class_count)
         counts = divide_classes(scenario, dataset.spec.class_names, class_sizes, world)
@@ -47,7 +86,11 @@ def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dat
         counts = np.zeros((world.satellite_count, class_count), np.int64)
         np.add.at(counts, (satellites, labels), 1)
         tile_images = np.lexsort((ranks, satellites, labels))
-    require_storable_counts(counts, manifest.origin, scenario.data, world)
+    if times_s is not None:
+        keys = times_s[tile_images], list_satellites(counts), labels[tile_images]
+        tile_images = tile_images[np.lexsort(keys)]
+    is_captured = times_s is not None or bool(scenario.data.capture_duration_s)
+    require_storable_counts(counts, manifest.origin, scenario.data, world, is_captured)
     fingerprint = xxh3_128_hexdigest(dataset.fingerprint.encode() + tile_images.tobytes())
     tile_regions = None
     if manifest.regions is not None:
@@ -60,7 +103,21 @@ def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dat
         tile_regions=tile_regions,
         manifest_rows=None,
     )
-    return placed, counts
+    return placed, counts, None if times_s is None else times_s[tile_images]
+
+
+def _get_capture_times(
+    scenario: Scenario, manifest: ImageManifest, rows: IntArray
+) -> FloatArray | None:
+    """Return the time of each of rows, or None if all are on board at mission time 0."""
+    if manifest.capture_times_s is None:
+        return None
+    if scenario.data.capture_duration_s:
+        raise InputError(
+            f"{manifest.origin} has capture_time_s, so data.capture_duration_s must not be set."
+        )
+    times_s: FloatArray = np.nan_to_num(manifest.capture_times_s[rows]).clip(0)
+    return times_s if times_s.any() else None
 
 
 def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntArray:
@@ -86,29 +143,36 @@ def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntAr
         manifest.reject_row(
             pending[0], "coordinates need orbits, but the scenario has only tables. Set satellite."
         )
-    owners[pending] = find_overpasses(coordinates_deg, world)
+    ends_s = np.zeros(len(pending))
+    if manifest.capture_times_s is not None and len(pending):
+        ends_s = np.nan_to_num(manifest.capture_times_s[pending]).clip(0)
+        slot_s = max(MIN_SLOT_S, ends_s.max() / MAX_SLOT_COUNT)
+        ends_s = np.ceil(ends_s / slot_s) * slot_s
+    for end_s in np.unique(ends_s).tolist():
+        is_due = ends_s == end_s
+        owners[pending[is_due]] = find_overpasses(coordinates_deg[is_due], world, end_s)
     for index in np.flatnonzero(owners[pending] < 0)[:1]:
         latitude_deg, longitude_deg = coordinates_deg[index]
         manifest.reject_row(
             pending[index],
             f"no satellite passes within {MAX_TRACK_DISTANCE_KM:g} km of latitude_deg = "
             f"{latitude_deg:g}, longitude_deg = {longitude_deg:g} in the {SEARCHED_DAY_COUNT} days "
-            "before mission time 0. Correct the coordinates, or set satellite.",
+            f"before mission time {ends_s[index]:g}. Correct the coordinates, or set satellite.",
         )
     return owners[rows]
 
 
-def find_overpasses(coordinates_deg: FloatArray, world: World) -> IntArray:
+def find_overpasses(coordinates_deg: FloatArray, world: World, time_s: float = 0.0) -> IntArray:
     """Return the satellite that passes closest to each point, in the latest orbit with a pass.
 
-    The result is -1 for a point without a pass.
+    The orbits end at time_s. The result is -1 for a point without a pass.
     """
     from scipy.spatial import KDTree
 
     owners, pending = np.full(len(coordinates_deg), -1), np.arange(len(coordinates_deg))
     points, period_s = _compute_unit_vectors(*coordinates_deg.T), world.tables.max_period_s
     offsets_s = np.linspace(0, period_s, TRACK_POINTS_PER_ORBIT, endpoint=False)
-    for end_s in np.arange(0, -SEARCHED_DAY_COUNT * 86400, -period_s):
+    for end_s in time_s + np.arange(0, -SEARCHED_DAY_COUNT * 86400, -period_s):
         if not len(pending) or (subpoints := world.get_subpoints(end_s - offsets_s)) is None:
             break
         tracks = _compute_unit_vectors(*subpoints).reshape(-1, 3)

@@ -21,14 +21,14 @@ class InitialSegments:
 
     def __init__(self, archive: TileArchive, satellites: Iterable[int]) -> None:
         self._archive = archive
-        self.tile_count = int(archive.label_counts[list(satellites)].sum())
+        self.tile_count = int(archive.initial_counts[list(satellites)].sum())
         self._compute_digests = archive.build_digest_function(self.tile_count)
 
     def build_segment(self, satellite: int) -> tuple[RecordArray, RecordArray]:
         """Return the satellite's references, and their sum per class modulo 2**64."""
         tile_ids, counts = (
             self._archive.list_tiles(satellite),
-            self._archive.label_counts[satellite],
+            self._archive.initial_counts[satellite],
         )
         references = build_references(tile_ids, self._compute_digests(tile_ids))
         sums = np.zeros(len(counts), np.uint64)

@@ -32,6 +32,15 @@ class TileRegions(msgspec.Struct, frozen=True):
     rows: list[tuple[int, int, int, int]]
     """(satellite, class, region, tile_count), without zero counts."""
 
+    def replace_counts(self, label_counts: IntArray) -> "TileRegions":
+        """Return the regions of label_counts, if each satellite has only its most common one."""
+        satellites, _, regions, tile_counts = np.array(self.rows).T
+        totals = np.zeros((self.satellite_count, self.region_count), np.int64)
+        np.add.at(totals, (satellites, regions), tile_counts)
+        cells = np.nonzero(label_counts)
+        rows = np.column_stack([*cells, totals.argmax(axis=1)[cells[0]], label_counts[cells]])
+        return msgspec.structs.replace(self, rows=list(map(tuple, rows.tolist())))
+
 
 def cluster_images(dataset: Dataset, plane_count: int) -> Dataset:
     """Order each class's training images so that the archive gives each plane one cluster."""
@@ -50,7 +59,14 @@ def cluster_images(dataset: Dataset, plane_count: int) -> Dataset:
 def measure_regions(
     data: DataSettings, dataset: Dataset, label_counts: IntArray, world: World
 ) -> TileRegions | None:
-    """Return the regions of the placed tiles, or None if their images are alike."""
+    """Return the regions of the placed tiles, or None if their images are alike.
+
+    If the tiles are captured, the result has label_counts, and so reveals none of their labels.
+    """
+    if dataset.captures is not None:
+        placed, counts = dataclasses.replace(dataset, captures=None), dataset.captures.label_counts
+        measured = measure_regions(data, placed, counts, world)
+        return measured and measured.replace_counts(label_counts)
     planes = np.unique(world.plane_indices, return_inverse=True)[1]
     classes, satellites = np.nonzero(label_counts.T)
     regions, tile_counts = planes[satellites] % MAX_REGION_COUNT, label_counts[satellites, classes]

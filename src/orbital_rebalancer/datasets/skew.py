@@ -31,7 +31,8 @@ def build_label_counts(scenario: Scenario, class_names: Sequence[str], world: Wo
         rng = np.random.default_rng([scenario.seed, _RANDOM_PURPOSE])
         mixes = _draw_mixes(data, class_names, world, rng)
         counts = _round_mixes(mixes, data.tiles_per_satellite, rng)
-    require_storable_counts(counts, data.label_counts or "data.tiles_per_satellite", data, world)
+    origin = data.label_counts or "data.tiles_per_satellite"
+    require_storable_counts(counts, origin, data, world, bool(data.capture_duration_s))
     return counts
 
 
@@ -56,15 +57,19 @@ def divide_classes(
 
 
 def require_storable_counts(
-    counts: IntArray, origin: str, data: DataSettings, world: World
+    counts: IntArray, origin: str, data: DataSettings, world: World, is_captured: bool
 ) -> None:
-    """Raise InputError, which names origin, if the tiles exceed a store or the range of ids."""
+    """Raise InputError, which names origin, if the tiles exceed a store or the range of ids.
+
+    If is_captured, they may exceed a store, since a full one skips its captures.
+    """
     totals = counts.sum(axis=1, dtype=np.float64)
     if not 0 < totals.sum() <= MAX_TILE_COUNT:
         raise InputError(
             f"{origin}: {totals.sum():,.0f} tiles in all; expected 1 to {MAX_TILE_COUNT:,}"
         )
-    if len(overfull := np.flatnonzero(totals * data.tile_bytes > world.storage_bytes)):
+    overfull = np.flatnonzero(totals * data.tile_bytes > world.storage_bytes)
+    if len(overfull) and not is_captured:
         index = overfull[0]
         raise InputError(
             f"{origin}: {world.node_names[index]} holds {totals[index]:,.0f} tiles of "

@@ -27,8 +27,9 @@ from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.datasets.cache import lock_entry
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
 from orbital_rebalancer.datasets.image_manifest import (
-    CAPTURE_TIME_ERROR,
+    CAPTURE_TIME_COLUMN,
     COORDINATE_LIMITS_DEG,
+    NUMBER_COLUMNS,
     TEXT_COLUMNS,
     ImageManifest,
     build_image_manifest,
@@ -37,7 +38,7 @@ from orbital_rebalancer.datasets.source_image import SourceImage
 from orbital_rebalancer.datasets.sources import MAX_FILE_COUNT
 from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
 
-_KNOWN_KEYS = {"image", "path", *TEXT_COLUMNS, *COORDINATE_LIMITS_DEG}
+_KNOWN_KEYS = {"image", "path", *TEXT_COLUMNS, *NUMBER_COLUMNS}
 _PNG_MODES = ("1", "L", "LA", "P", "RGB", "RGBA")
 
 
@@ -45,7 +46,7 @@ class _SpooledItem(NamedTuple):
     byte_count: int
     content_hash: str
     texts: dict[str, str]
-    coordinates_deg: dict[str, float]
+    numbers: dict[str, float]
 
 
 @contextmanager
@@ -69,11 +70,13 @@ def open_source_function(import_path: str) -> Iterator[ImageManifest]:
             name: [item.texts.get(name, "") for item in items]
             for name in {"label"}.union(*(item.texts for item in items))
         }
-        coordinates = {
-            name: np.array([item.coordinates_deg.get(name, np.nan) for item in items])
-            for name in COORDINATE_LIMITS_DEG
-            if any(item.coordinates_deg for item in items)
+        names = set[str]().union(*(item.numbers for item in items))
+        numbers = {
+            name: np.array([item.numbers.get(name, np.nan) for item in items])
+            for name in NUMBER_COLUMNS
         }
+        has_coordinates = not names.isdisjoint(COORDINATE_LIMITS_DEG)
+        coordinates = {name: numbers[name] for name in COORDINATE_LIMITS_DEG if has_coordinates}
         manifest = build_image_manifest(
             origin,
             partial(_describe_item, origin),
@@ -81,6 +84,7 @@ def open_source_function(import_path: str) -> Iterator[ImageManifest]:
             texts,
             coordinates,
             tuple(format_notice(f"{origin}: ignored these keys", sorted(unknown_keys))),
+            numbers[CAPTURE_TIME_COLUMN] if CAPTURE_TIME_COLUMN in names else None,
         )
         del items
         yield dataclasses.replace(manifest, read_image=read_spooled_image)
@@ -121,8 +125,6 @@ def _spool_items(
 def _convert_item(item: Any) -> tuple[bytes, _SpooledItem]:
     if not isinstance(item, Mapping) or not ("image" in item or "path" in item):
         raise ValueError('expected a dict with the keys "label", and "image" or "path".')
-    if "capture_time_s" in item:
-        raise ValueError(f"the key {CAPTURE_TIME_ERROR}.")
     if "image" in item:
         encoded = _encode_image(item["image"])
         image = decode_with_sidecars(lambda suffix: None if suffix else encoded)
@@ -130,10 +132,8 @@ def _convert_item(item: Any) -> tuple[bytes, _SpooledItem]:
         image = read_image(Path(item["path"]))
     content = pickle.dumps(image)
     texts = {name: _format_scalar(name, item[name]) for name in TEXT_COLUMNS if name in item}
-    coordinates_deg = {
-        name: float(item[name]) for name in COORDINATE_LIMITS_DEG if item.get(name) is not None
-    }
-    return content, _SpooledItem(len(content), xxh3_128_hexdigest(content), texts, coordinates_deg)
+    numbers = {name: float(item[name]) for name in NUMBER_COLUMNS if item.get(name) is not None}
+    return content, _SpooledItem(len(content), xxh3_128_hexdigest(content), texts, numbers)
 
 
 def _encode_image(image: Any) -> bytes:

@@ -18,6 +18,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import SplitRecord
 from orbital_rebalancer.jobs.store import FileStore
 from orbital_rebalancer.prediction.calibration import Calibration
+from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
@@ -151,6 +152,8 @@ def encode_dataset(dataset: Dataset) -> dict[str, EncodedFile]:
         "tile images": dataset.tile_images,
         "tile regions": dataset.tile_regions,
         "test regions": dataset.test_regions,
+        "capture counts": dataset.captures.label_counts if dataset.captures else None,
+        "capture times": dataset.captures.times_s if dataset.captures else None,
     }
     arrays |= {role: array for role, array in optional_arrays.items() if array is not None}
     headers = {role: _get_header(array) for role, array in arrays.items()}
@@ -168,6 +171,9 @@ def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
         role: _view_array(header, store.map_file(file_names[role]))
         for role, header in stored.headers.items()
     }
+    captures = None
+    if "capture times" in arrays:
+        captures = CaptureSchedule(arrays["capture counts"], arrays["capture times"])
     return Dataset(
         spec=stored.spec,
         training_images=arrays["training images"],
@@ -182,6 +188,7 @@ def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
         tile_images=arrays.get("tile images"),
         tile_regions=arrays.get("tile regions"),
         test_regions=arrays.get("test regions"),
+        captures=captures,
     )
 
 

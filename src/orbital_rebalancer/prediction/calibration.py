@@ -6,6 +6,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError, UnusableFileError
+from orbital_rebalancer.datasets.capture import ImagingPlan
 from orbital_rebalancer.datasets.regions import TileRegions
 from orbital_rebalancer.prediction.defaults import (
     SHARED_TABLE,
@@ -63,6 +64,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """The counts that the policy table:FILE leads to. If None, the planner reads that file."""
     regions: TileRegions | None = None
     """None if the images of all regions are alike."""
+    imaging: ImagingPlan | None = None
+    """Set if the satellites capture their tiles during the job."""
 
 
 def read_profile(directory: RunDirectory) -> JobProfile:

@@ -26,6 +26,7 @@ from orbital_rebalancer.base.arrays import (
     IntArray,
     RecordArray,
 )
+from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.facts import FactRecord, Inventories
 from orbital_rebalancer.records.facts import StoppingLimits as StoppingLimits
@@ -70,6 +71,8 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     """Random, and so unique to this run. Empty before format version 8."""
     limits: StoppingLimits | None = None
     """They hold until another entry has limits. None before format version 8."""
+    class_offsets: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """If the tiles are captured, each class's first id and the id count. initial_counts is zero."""
 
 
 class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -202,6 +205,9 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
 
     ground_files: GroundFiles | msgspec.UnsetType = msgspec.UNSET
     """Set from the first tile on that reaches the ground."""
+
+    captures: tuple[CaptureReport, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The tiles that get their first owner, after everything else."""
 
     def get_measured_rates(self) -> tuple[MeasuredRate, ...]:
         return self.measured_rates or ()

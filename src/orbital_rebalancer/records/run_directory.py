@@ -131,6 +131,10 @@ class RunDirectory:
         """The ranges that the satellite's last scheduled disk fault left intact, as JSON."""
         return self.injector / f"intact-{satellite}"
 
+    def get_camera_faults_path(self, satellite: int) -> Path:
+        """The scheduled faults that have cost the satellite captures."""
+        return self.injector / f"camera-{satellite}"
+
     def get_satellite_directory(self, satellite: int) -> Path:
         """Return the directory of the satellite with this index."""
         return self.satellites / str(satellite)

@@ -5,6 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import TRAINING, HopKind
+from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.ground import GroundRound
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
@@ -76,6 +77,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The share of the reports that recent rounds have repeatedly lost, before any amendment."""
     repair_end_s: float | None = None
     """For an amendment in orbit, when the leader's step begins."""
+    captures: ReportedCaptures | None = None
+    """Set if the satellites capture their tiles during the job."""
     ground_counts: IntArray | None = None
     """The ground's tiles by class, if it owns any."""
 

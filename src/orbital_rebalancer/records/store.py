@@ -185,6 +185,8 @@ class Account(msgspec.Struct, frozen=True, tag="account", omit_defaults=True):
     rival: Rival | None = None
     tick_end_s: float = 0.0
     """The deadline of the last epoch in which it served reservations without a plan."""
+    capture_count: int = 0
+    """The captures that it has stored, skipped or missed."""
 
 
 class Gauge(NamedTuple):

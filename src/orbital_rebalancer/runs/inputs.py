@@ -13,6 +13,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.constellation.world import World, build_world, rebuild_world
+from orbital_rebalancer.datasets.capture import build_imaging_plan
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.landcover import list_landcover_notices
 from orbital_rebalancer.datasets.placement import place_tiles
@@ -56,6 +57,7 @@ class Inputs:
     world: World
     dataset: Dataset
     label_counts: IntArray
+    """If the tiles are captured, each satellite's total, spread evenly over the classes."""
     faults: list[Fault]
     has_legacy_layout: bool = False
     """Whether the model's flat vector is that of a run that began before format version 4."""
@@ -114,6 +116,7 @@ class Inputs:
             explain_unreachable_target(self.scenario, self.dataset, self.label_counts, calibration),
             None if table_counts is None else table_counts.tolist(),
             measure_regions(self.scenario.data, self.dataset, self.label_counts, self.world),
+            imaging=build_imaging_plan(self.dataset.captures) if self.dataset.captures else None,
         )
 
     def with_limits(self, scenario: Scenario) -> Self:

@@ -180,6 +180,10 @@ class DataSettings(Section, frozen=True):
         str | None, describe_file("A table of the images in `source`. A training row is one tile.")
     ] = None
     tiles_per_satellite: Annotated[Count, describe_key("Tiles on each satellite.")] = 20000
+    capture_duration_s: Annotated[
+        Annotated[float, Meta(gt=0, le=1e8)] | None,
+        describe_key("Capture the tiles evenly over this time. If unset: hold them at the start."),
+    ] = None
     tile_bytes: Annotated[
         Positive, describe_key("Nominal tile size, charged to links and storage.")
     ] = 27e6

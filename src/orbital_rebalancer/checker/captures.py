@@ -1,0 +1,107 @@
+"""Compares the captured tiles with the cameras' schedule (P1, and the tiles of P3)."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.checker.chain import EpochTree
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
+from orbital_rebalancer.records.captures import CaptureRecord, CaptureReport
+from orbital_rebalancer.records.log import Commit
+
+
+class CaptureCheck:
+    """Has the captures of every fork, by satellite."""
+
+    def __init__(self, record: CaptureRecord, log: LogReplay, tree: EpochTree) -> None:
+        self._record, self._tree, counts = record, tree, record.schedule.label_counts
+        self._stops = counts.T.cumsum().reshape(counts.T.shape).T
+        self._firsts = self._stops - counts
+        self._reports: dict[int, list[tuple[Commit, CaptureReport]]] = defaultdict(list)
+        for commit in filter(None, (epoch.commit for epoch in log.epochs)):
+            for report in commit.captures or ():
+                self._reports[report.satellite].append((commit, report))
+
+    def _list_scheduled_tiles(self, satellite: int) -> Ranges:
+        bounds = self._firsts[satellite].tolist(), self._stops[satellite].tolist()
+        return list(zip(*bounds, strict=True))
+
+    def find_future_tiles(self, ranges: Ranges, time_s: float) -> Ranges:
+        """Return those of ranges that have a tile whose capture follows time_s."""
+        times_s = self._record.schedule.times_s
+        return [(first, stop) for first, stop in ranges if (times_s[first:stop] > time_s).any()]
+
+    def list_unreported_tiles(self, satellite: int) -> TileSet:
+        """Return the satellite's scheduled tiles that no commit of any fork has."""
+        tiles = TileSet(self._list_scheduled_tiles(satellite))
+        tiles.remove(bounds for _, report in self._reports[satellite] for bounds in report.tiles)
+        return tiles
+
+    def check_reports(
+        self, satellite: int, may_skip: bool, may_miss: bool, findings: Findings
+    ) -> None:
+        """The reports of a fork must cover disjoint numbers, so no tile gets two first owners."""
+        scheduled = self._list_scheduled_tiles(satellite)
+        tile_ids = np.concatenate([np.arange(*bounds) for bounds in scheduled])
+        tile_ids = tile_ids[self._record.schedule.times_s[tile_ids].argsort(kind="stable")]
+        times_s, reports = self._record.schedule.times_s[tile_ids], self._reports[satellite]
+        for index, (commit, (_, stop_number, tiles, missed_count)) in enumerate(reports):
+            earlier = (reports[other] for other in reversed(range(index)))
+            numbers = (
+                report.stop_number
+                for other, report in earlier
+                if self._tree.is_ancestor(other.epoch, commit.epoch)
+            )
+            first_number = next(numbers, 0)
+            covered = TileSet((key, key + 1) for key in tile_ids[first_number:stop_number].tolist())
+            others = np.ravel(TileSet(covered.find_absent(tiles)).list_ranges())
+            earlier_ids = tile_ids[: first_number if others.size else 0]
+            is_repeated = (others.searchsorted(earlier_ids, "right") % 2).any()
+            skipped_count = stop_number - first_number - count_tiles(tiles) - missed_count
+            subject = f"epoch {commit.epoch}: satellite {satellite}"
+            if is_repeated or find_repeated(tiles) or stop_number <= first_number:
+                message = f"{subject} captures some of {format_tiles(tiles)} for the second time"
+                findings.add_violation("tile-captured-twice", message)
+            elif others.size or stop_number > times_s.searchsorted(commit.time_s, "right"):
+                message = f"{subject} reports captures that are not due by {commit.time_s:g} s"
+                findings.add_violation("capture-unscheduled", message)
+            elif (
+                skipped_count < 0 or bool(skipped_count) > may_skip or bool(missed_count) > may_miss
+            ):
+                message = f"{subject} skips {skipped_count} and misses {missed_count} captures"
+                findings.add_violation("capture-dropped", f"{message} without a cause")
+            if not commit.reported[satellite]:
+                message = f"{subject} has captures in the commit, but no report"
+                findings.add_violation("unreported-knowledge", message)
+            findings.counts["captured_tile_count"] += count_tiles(tiles)
+
+    def check_pixels(
+        self, stores: Mapping[int, Sequence[tuple[int, int, int]]], findings: Findings
+    ) -> None:
+        """Check the pieces of the final stores against the references of their tiles."""
+        for satellite, pieces in stores.items():
+            for first, stop, total in pieces:
+                if int(self._record.references[first:stop].sum()) != total:
+                    message = f"satellite {satellite} holds other tiles [{first}, {stop})"
+                    findings.add_violation("checksum-sum-mismatch", f"{message} than were captured")
+
+
+def count_captures(log: LogReplay) -> dict[str, int]:
+    """Return the keys of summary.json that follow from the captures on the ground's chain."""
+    if not log.genesis.class_offsets:
+        return {}
+    records = (state.record for state in log.head.list_ancestors())
+    commits = (record for record in records if isinstance(record, Commit))
+    reports = [report for commit in commits for report in commit.captures or ()]
+    tile_count = sum(count_tiles(report.tiles) for report in reports)
+    missed_count = sum(report.missed_count for report in reports)
+    stop_numbers = {report.satellite: report.stop_number for report in sorted(reports)}
+    return {
+        "tile_count": tile_count,
+        "missed_capture_count": missed_count,
+        "skipped_capture_count": sum(stop_numbers.values()) - tile_count - missed_count,
+    }
