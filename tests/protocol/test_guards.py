@@ -9,7 +9,12 @@ import pytest
 from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import Lookahead
-from orbital_rebalancer.protocol.messages import Conflict, PlanMessage, ReportMessage
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    EncodedReports,
+    PlanMessage,
+    ReportMessage,
+)
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import HOP
 from orbital_rebalancer.records.codec import encode
@@ -112,7 +117,8 @@ def test_satellite_refuses_another_base_commit_for_the_same_epoch(cluster):
 def test_leader_refuses_a_report_that_names_another_commit(cluster):
     def change_commit(message):
         report = msgspec.structs.replace(message.reports[0], previous_base_hash=b"diverged")
-        return msgspec.structs.replace(message, reports=[report, *message.reports[1:]])
+        reports = EncodedReports.from_reports([report, *message.reports[1:]])
+        return msgspec.structs.replace(message, encoded_reports=reports)
 
     rewrite_messages(cluster, ReportMessage, change_commit)
     with pytest.raises(ConflictError, match="another commit"):

@@ -1,9 +1,12 @@
 """Ownership against one array element per tile."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from orbital_rebalancer.protocol.ownership import Ownership, compute_initial_ranges
+from orbital_rebalancer.protocol.retention import select_owned
 from orbital_rebalancer.records.arrays import SHIPMENT, TRANSFER
 
 SATELLITE_COUNT, CLASS_COUNT = 4, 3
@@ -15,6 +18,7 @@ class TileArrays:
         self.classes = np.repeat(np.arange(CLASS_COUNT), counts.sum(axis=0))
         self.owners = np.repeat(np.tile(np.arange(SATELLITE_COUNT), CLASS_COUNT), counts.T.ravel())
         self.is_missing = np.zeros(len(self.owners), bool)
+        self.initial_ranges = compute_initial_ranges(counts)
 
     def compute_counts(self):
         counts = np.zeros((2, SATELLITE_COUNT, CLASS_COUNT), int)
@@ -50,10 +54,22 @@ def test_assignments_match_per_tile_arrays(seed):
         assert np.array_equal(ownership.counts, tiles.compute_counts())
         changes = np.diff([tiles.owners, tiles.is_missing, tiles.classes]).any(axis=0)
         assert len(sizes) == changes.sum() + 1, "equal neighbours must be merged"
-        ranges, range_counts = ownership.ranges_by_owner
-        for owner, rows in enumerate(np.split(ranges, range_counts.cumsum()[:-1])):
-            tile_ids = [tile_id for row in rows for tile_id in range(*row)]
-            assert tile_ids == np.flatnonzero(tiles.owners == owner).tolist()
+        offsets = ownership.class_offsets.tolist()
+        for version in ownership, replace(ownership, is_changed=None):
+            ranges, range_counts = version.changed_ranges
+            for owner, rows in enumerate(np.split(ranges, range_counts.cumsum()[:-1])):
+                owned = select_owned(rows.tolist(), tiles.initial_ranges[owner], offsets)
+                tile_ids = [tile_id for row in owned for tile_id in range(*row)]
+                assert tile_ids == np.flatnonzero(tiles.owners == owner).tolist()
+
+
+def test_only_changed_classes_are_listed():
+    ownership = Ownership.from_counts(np.full((SATELLITE_COUNT, CLASS_COUNT), 10))
+    assert not ownership.changed_ranges[1].any()
+    handoff = np.array([(0, 40, 50)], SHIPMENT)
+    ranges, range_counts = ownership.assign_ranges(handoff, np.array([2]), False).changed_ranges
+    assert range_counts.tolist() == [1, 0, 2, 0]
+    assert ranges.tolist() == [[40, 40], [40, 50], [60, 70]]
 
 
 @pytest.mark.parametrize("seed", range(20))

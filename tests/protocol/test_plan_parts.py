@@ -55,7 +55,6 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
 
     messages = list(deliver_parts(prepared.parts, np.zeros(8, np.uint8), uplinks, 0))
     assert sorted(satellite for satellite, _ in messages) == sorted(broadcast_hops)
-    owners = committed.ownership.owners.repeat(np.diff(committed.ownership.bounds))
     senders = schedule.transfers["source"][plan.shipments["transfer"]]
     for satellite, message in messages:
         part, nodes = read_first_part(message.parts), np.frombuffer(message.parts.nodes, NODE_ROW)
@@ -70,8 +69,7 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
         assert [request[0] for request in part.receipt_requests] == inbound_ids.tolist()
         assert part.sample_counts == schedule.sample_counts[satellite].tolist()
         assert part.level_wh == committed.levels_wh[satellite]
-        tile_ids = [tile_id for row in part.owned for tile_id in range(*row)]
-        assert tile_ids == np.flatnonzero(owners == satellite).tolist()
+        assert part.owned == [], "no tile has changed its owner yet"
 
 
 def test_cycle_of_down_hops_is_rejected(prepared):

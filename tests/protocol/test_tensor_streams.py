@@ -8,6 +8,7 @@ import pytest
 from round_support import unpack_update
 
 from orbital_rebalancer.protocol.messages import (
+    EncodedReports,
     ModelChunk,
     NodeReport,
     ReportMessage,
@@ -45,7 +46,7 @@ def draw_update(seed, value_count=101, value_bits=7):
 
 
 def build_report(satellite, lost=()):
-    return NodeReport(satellite, 0, b"", [], [4], 0, [], list(lost))
+    return NodeReport(satellite, 0, b"", [], 4, b"\1", 0, [], list(lost))
 
 
 @pytest.mark.parametrize("value_count", [0, 5, 64, 1001])
@@ -116,7 +117,8 @@ def relay_sums(failing_end_s=None, delivered_chunk_count=0):
             elif index < PIECE_COUNT:
                 relay.add_chunk(SumChunk(TAG, child, 0.0, index, piece))
             else:
-                relay.add_report(ReportMessage(TAG, child, 0.0, [build_report(child)], piece))
+                reports = EncodedReports.from_reports([build_report(child)])
+                relay.add_report(ReportMessage(TAG, child, 0.0, reports, piece))
         forward_chunks()
     total.add_report(relay.build_report_send(build_report(0), draw_update(0)).message, PIECE_COUNT)
     return total, forwarded_counts

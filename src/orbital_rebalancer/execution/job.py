@@ -178,6 +178,7 @@ class Job:
             satellite=satellite,
             seed=self.scenario.seed,
             class_offsets=self.class_offsets,
+            initial_ranges=self.initial_ranges[satellite],
             record_byte_count=self.dataset.spec.record_byte_count,
             max_tile_count=self.world.storage_bytes[satellite] / self.scenario.data.tile_bytes,
             tile_bits=8 * self.scenario.data.tile_bytes,

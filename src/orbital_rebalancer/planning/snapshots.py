@@ -32,7 +32,7 @@ def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
         round_count=0,
         held_counts=held_counts,
         missing_counts=np.zeros_like(held_counts),
-        range_counts=np.count_nonzero(held_counts, axis=1),
+        range_counts=np.zeros(world.satellite_count, np.int64),
         levels_wh=world.energy.initial_wh,
         silent=np.zeros(world.satellite_count, bool),
         failed_links=(),

@@ -26,6 +26,9 @@ from orbital_rebalancer.records.arrays import (
 from orbital_rebalancer.records.log import Admission, Commit, MissedHop, ModelVersion, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
 
+MIN_LEVEL_STEP_WH = 2.0**-24
+"""Halves the size of Commit.min_levels_wh in the log. No later level is computed from it."""
+
 
 class Charge(NamedTuple):
     """The batteries after an epoch's actions."""
@@ -43,6 +46,12 @@ def subtract_shortfalls(
     corrected_wh = levels_wh.copy()
     corrected_wh[list(shortfalls_wh)] -= np.array(list(shortfalls_wh.values()))
     return np.maximum(corrected_wh, np.minimum(floors_wh, levels_wh))
+
+
+def _round_min_levels(levels_wh: FloatArray, reserve_wh: FloatArray) -> FloatArray:
+    """Round down to a multiple of MIN_LEVEL_STEP_WH, but not across reserve_wh."""
+    rounded_wh = np.floor(levels_wh / MIN_LEVEL_STEP_WH) * MIN_LEVEL_STEP_WH
+    return np.where(rounded_wh < reserve_wh, levels_wh, rounded_wh)
 
 
 class EpochOutcome:
@@ -105,11 +114,12 @@ class EpochOutcome:
     ) -> bool:
         """Whether the round may commit, if the assumed satellites contribute too."""
         schedule = self.plans[0].schedule
-        sampled = np.zeros_like(schedule.sample_counts)
-        reports = [report for report in self.total.reports.values() if report.sample_counts]
+        sampled = np.zeros(schedule.sample_counts.shape, bool)
+        reports = [report for report in self.total.reports.values() if report.sample_count]
         if reports:
-            satellites = [report.satellite for report in reports]
-            sampled[satellites] = [report.sample_counts for report in reports]
+            masks = np.frombuffer(b"".join([report.class_mask for report in reports]), np.uint8)
+            bits = np.unpackbits(masks, bitorder="little").reshape(len(reports), -1)
+            sampled[[report.satellite for report in reports]] = bits[:, : len(sampled.T)]
         if assumed is not None:
             sampled[assumed] = schedule.sample_counts[assumed]
         contributor_count = np.count_nonzero(sampled.any(axis=1) & schedule.eligible)
@@ -179,7 +189,7 @@ class EpochOutcome:
         )
         return Charge(
             trajectory.end_levels_wh,
-            trajectory.min_levels_wh,
+            _round_min_levels(trajectory.min_levels_wh, energy.reserve_wh),
             sum_energy_wh(loads),
             sum(map(sum_energy_wh, transfer_loads)),
         )
@@ -202,9 +212,9 @@ class EpochOutcome:
     def list_contributions(self) -> RecordArray:
         """Return the CONTRIBUTION rows of the updates in total."""
         rows = [
-            (satellite, sum(report.sample_counts), report.checksum)
+            (satellite, report.sample_count, report.checksum)
             for satellite, report in sorted(self.total.reports.items())
-            if report.sample_counts
+            if report.sample_count
         ]
         return np.array(rows, CONTRIBUTION)
 

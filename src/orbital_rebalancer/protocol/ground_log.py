@@ -19,7 +19,7 @@ from orbital_rebalancer.protocol.orbit.journal import ServiceJournal
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.facts import Fact, FactRecord, Limits
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import Appended
@@ -153,7 +153,7 @@ class GroundLog:
 
     def append_record(self, record: LogRecord) -> Effects[None]:
         """Raise EnergyBudgetError instead, if the budget does not cover the charge of record."""
-        payload = encode(record)
+        payload = encode_packed(record)
         yield from self._append_entry(ChainEntry(record, hashlib.sha256(payload).digest()), payload)
 
     def journal_entry(self, payload: bytes) -> Effects[ChainEntry]:

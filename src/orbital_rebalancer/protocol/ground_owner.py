@@ -158,7 +158,7 @@ class GroundOwner:
         held = list_id_runs(np.array(sorted(self._received), np.int64))
         receipts, _ = list_receipts(self._buffer, requests, held)
         reports = (
-            NodeReport(station, 0, b"", [], [], 0, receipts, [])
+            NodeReport(station, 0, b"", [], 0, b"", 0, receipts, [])
             for station in np.unique(targets[is_downlink]).tolist()
         )
         tiles, rewinds = ledger.evaluate_receipts(reports, [])

@@ -1,12 +1,13 @@
 """Messages that cross links, and the notifications that stand in for mission-time deadlines."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
-from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Admission, MissedHop
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.store import Fragments, Rival
@@ -140,15 +141,17 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """What the satellite had stored before this plan. The leader compares it with the log."""
     refusals: list[tuple[int, Admission]]
     """(attempt, admission) for each admission other than ALL."""
-    sample_counts: list[int]
-    """Per class. Empty if the satellite did not train."""
+    sample_count: int
+    """0 if the satellite did not train."""
+    class_mask: bytes
+    """Bit c, in little-endian order, is set if a sample had class c."""
     checksum: int
     receipts: list[tuple[int, int, int]]
     """(transfer id, first, stop) of durably stored fragments. Repeated until a commit."""
     lost: Ranges
     has_diverged: bool = False
     is_update_pending: bool = False
-    """Whether its update was in a sum that broke off. sample_counts is then empty."""
+    """Whether its update was in a sum that broke off. sample_count is then 0."""
     shortfall_wh: float = 0.0
     """By how much the plan overestimated its level, which parcels and other forks also drain."""
     lacks_replica: bool = False
@@ -163,13 +166,48 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """(peer, true rate over the planned one) of its slow links. Its processor has its own index."""
 
 
+def build_class_mask(sample_counts: Sequence[int]) -> bytes:
+    """Return NodeReport.class_mask for the samples of each class."""
+    mask = sum([1 << index for index, count in enumerate(sample_counts) if count])
+    return mask.to_bytes((len(sample_counts) + 7) // 8, "little")
+
+
+_REPORTS_DECODER = build_decoder(list[NodeReport])
+
+
+class EncodedReports(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Concatenated NodeReports, which a relay forwards without decoding them."""
+
+    count: int
+    data: bytes
+
+    @staticmethod
+    def from_reports(reports: Sequence[NodeReport]) -> "EncodedReports":
+        return EncodedReports(len(reports), b"".join(map(encode, reports)))
+
+    @staticmethod
+    def concatenate(parts: Sequence["EncodedReports"]) -> "EncodedReports":
+        count = sum([part.count for part in parts])
+        return EncodedReports(count, b"".join([part.data for part in parts]))
+
+    def decode_reports(self) -> list[NodeReport]:
+        array_header = b"\xdd" + self.count.to_bytes(4, "big")
+        reports: list[NodeReport] = _REPORTS_DECODER.decode(array_header + self.data)
+        return reports
+
+
 class ReportMessage(LinkMessage, frozen=True):
     """The merged reports of a subtree, and the last piece of the sum of their updates."""
 
-    reports: list[NodeReport]
+    encoded_reports: EncodedReports
     last_piece: PackedUpdate | None
     missed_hops: tuple[MissedHop, ...] = ()
     """The hops for which the subtree's satellites have waited in vain."""
+
+    @property
+    def reports(self) -> list[NodeReport]:
+        """Each access decodes them."""
+        return self.encoded_reports.decode_reports()
 
 
 class HopTimeout(LinkMessage, frozen=True):

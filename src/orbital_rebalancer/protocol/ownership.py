@@ -32,6 +32,11 @@ class Ownership:
     bounds: IntArray
     owners: IntArray
     is_missing: BoolArray
+    is_changed: BoolArray | None = None
+    """By [satellite, class], whether it has ever gained or given up a tile.
+
+    It is None, which stands for all, in a state that was saved before format version 8.
+    """
 
     @staticmethod
     def from_counts(initial_counts: IntArray) -> "Ownership":
@@ -44,6 +49,7 @@ class Ownership:
             np.concatenate(([0], sizes[sizes > 0].cumsum())),
             owners,
             np.zeros(len(owners), bool),
+            np.zeros(initial_counts.shape, bool),
         )
 
     def assign_ranges(self, rows: RecordArray, owners: IntArray, is_missing: bool) -> "Ownership":
@@ -61,13 +67,23 @@ class Ownership:
         next_missing = np.where(is_assigned, is_missing, self.is_missing[intervals])
         is_kept = np.ones(len(starts), bool)
         is_kept[1:] = np.diff(self._compute_groups(starts, next_owners, next_missing)) != 0
+        is_changed, is_moved = self._get_changes().copy(), next_owners != self.owners[intervals]
+        classes = self.class_offsets.searchsorted(starts[is_moved], "right") - 1
+        for nodes in self.owners[intervals[is_moved]], next_owners[is_moved]:
+            is_satellite = nodes < self.satellite_count
+            is_changed[nodes[is_satellite], classes[is_satellite]] = True
         return Ownership(
             self.satellite_count,
             self.class_offsets,
             np.append(starts[is_kept], self.bounds[-1]),
             next_owners[is_kept],
             next_missing[is_kept],
+            is_changed,
         )
+
+    def _get_changes(self) -> BoolArray:
+        shape = self.satellite_count, len(self.class_offsets) - 1
+        return np.ones(shape, bool) if self.is_changed is None else self.is_changed
 
     def _compute_groups(self, firsts: IntArray, owners: IntArray, missing: BoolArray) -> IntArray:
         classes = self.class_offsets.searchsorted(firsts, "right") - 1
@@ -98,12 +114,22 @@ class Ownership:
         return totals.astype(np.int64).reshape(shape)
 
     @cached_property
-    def ranges_by_owner(self) -> tuple[IntArray, IntArray]:
-        """(first, stop) rows ordered by owner and id, and each satellite's row count."""
-        counts = np.bincount(self.owners, minlength=self.satellite_count)[: self.satellite_count]
-        order = self.owners.argsort(kind="stable")[: counts.sum()]
-        ranges = np.column_stack((self.bounds[:-1][order], self.bounds[1:][order]))
-        return ranges, counts
+    def changed_ranges(self) -> tuple[IntArray, IntArray]:
+        """(first, stop) rows ordered by owner and id, and each satellite's row count.
+
+        They cover the classes of is_changed. A class that a satellite lacks has an empty range.
+        """
+        is_changed, (rows,) = self._get_changes(), (self.owners < self.satellite_count).nonzero()
+        classes = self.class_offsets.searchsorted(self.bounds[rows], "right") - 1
+        rows = rows[is_changed[self.owners[rows], classes]]
+        satellites, empty_classes = (is_changed & ~self.counts.any(axis=0)).nonzero()
+        owners = np.append(self.owners[rows], satellites)
+        firsts, stops = (
+            np.append(self.bounds[indices], self.class_offsets[empty_classes])
+            for indices in (rows, rows + 1)
+        )
+        ranges = np.column_stack((firsts, stops))[np.lexsort((firsts, owners))]
+        return ranges, np.bincount(owners, minlength=self.satellite_count)
 
     def select_shipments(self, transfers: RecordArray, locked: RecordArray) -> RecordArray:
         """Return SHIPMENT rows, ordered by transfer, with tile ids outside the locked rows.

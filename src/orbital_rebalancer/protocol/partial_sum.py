@@ -14,8 +14,10 @@ from orbital_rebalancer.training.update_pieces import join_update
 def withdraw_updates(reports: Iterable[NodeReport]) -> list[NodeReport]:
     """Return reports as they are without the sum of their updates."""
     return [
-        msgspec.structs.replace(report, sample_counts=[], checksum=0, is_update_pending=True)
-        if report.sample_counts
+        msgspec.structs.replace(
+            report, sample_count=0, class_mask=b"", checksum=0, is_update_pending=True
+        )
+        if report.sample_count
         else report
         for report in reports
     ]

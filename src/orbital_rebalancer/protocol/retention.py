@@ -6,6 +6,7 @@ owner has since reported it intact. Its row stays until its holder has executed 
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -26,6 +27,8 @@ STATUS_COUNT = 5
 OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(STATUS_COUNT)
 """The third column of PlanParts.owned, modulo STATUS_COUNT.
 
+OWNED: all that the satellite owns of a class, which may be an empty range. It owns its initial
+    tiles of each class without such a row.
 RECLAIMABLE: the tile is missing, so the satellite offers any copy that it holds.
 RELEASED: the satellite deletes its copy. With an archive, a plan omits the copy instead.
     The quotient is the report epoch: the epoch of the owner's report on which the release rests.
@@ -155,7 +158,7 @@ def list_kept_ranges(
 
     The default delivered_epoch gives an upper bound on the counts.
     """
-    ranges, range_counts = ownership.ranges_by_owner
+    ranges, range_counts = ownership.changed_ranges
     unreleased = select_unreleased(retained)
     if len(unreleased if has_archive else retained) == 0 and not ownership.is_missing.any():
         return ranges, range_counts
@@ -186,6 +189,18 @@ def select_ranges(rows: Iterable[Sequence[int]], status: int) -> Ranges:
         for first, stop, *rest in rows
         if (rest or [OWNED])[0] % STATUS_COUNT == status
     )
+
+
+def select_owned(
+    rows: Sequence[Sequence[int]], initial_ranges: Ranges, class_offsets: Sequence[int]
+) -> Ranges:
+    """Return what a satellite owns, given its rows of PlanParts.owned."""
+    owned = [(row[0], row[1]) for row in rows if len(row) == 2 or row[2] == OWNED]
+    classes = {bisect_right(class_offsets, first) for first, _ in owned}
+    unchanged = [
+        row for row in initial_ranges if bisect_right(class_offsets, row[0]) not in classes
+    ]
+    return merge_ranges(owned + unchanged)
 
 
 def select_stale_releases(rows: Sequence[Sequence[int]], stale_tiles: dict[int, Ranges]) -> Ranges:

@@ -62,15 +62,16 @@ from orbital_rebalancer.protocol.messages import (
     TickDone,
     TileChunk,
     Timeout,
+    build_class_mask,
 )
 from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, Part, forward_plan, read_first_part
 from orbital_rebalancer.protocol.retention import (
-    OWNED,
     RECLAIMABLE,
     RELEASED,
     RETAINED,
     UNVERIFIED,
+    select_owned,
     select_ranges,
     select_stale_releases,
 )
@@ -104,6 +105,8 @@ class SatelliteConfig:
     satellite: int
     seed: int
     class_offsets: list[int]
+    initial_ranges: Ranges
+    """Its tiles at mission time 0, with one range per class."""
     tile_bits: float
     record_byte_count: int
     max_tile_count: float
@@ -148,10 +151,10 @@ class ListedTiles(NamedTuple):
     """What the store should hold."""
 
     @staticmethod
-    def from_rows(rows: list[tuple[int, ...]]) -> "ListedTiles":
-        owned, retained, reclaimable, released, unverified = (
-            select_ranges(rows, status)
-            for status in (OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
+    def from_rows(rows: list[tuple[int, ...]], config: SatelliteConfig) -> "ListedTiles":
+        owned = select_owned(rows, config.initial_ranges, config.class_offsets)
+        retained, reclaimable, released, unverified = (
+            select_ranges(rows, status) for status in (RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
         )
         expected = merge_ranges(owned + retained + reclaimable)
         return ListedTiles(rows, owned, retained, reclaimable, released, unverified, expected)
@@ -201,7 +204,7 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
-        self._tiles = ListedTiles.from_rows([])
+        self._tiles = ListedTiles.from_rows([], config)
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
@@ -457,7 +460,7 @@ class SatelliteMachine:
             yield from model_relay.receive_first_piece(plan.first_piece)
 
         if part.owned != self._tiles.rows:
-            self._tiles = ListedTiles.from_rows(part.owned)
+            self._tiles = ListedTiles.from_rows(part.owned, config)
         tiles, buffer = (
             self._tiles,
             drop_settled((yield GetTransferBuffer()), part.receipt_requests),
@@ -661,7 +664,8 @@ class SatelliteMachine:
             previous_epoch=previous.epoch if previous else 0,
             previous_base_hash=previous.base_hash if previous else b"",
             refusals=list(result.refusals.items()),
-            sample_counts=contribution.sample_counts if contribution else [],
+            sample_count=sum(contribution.sample_counts) if contribution else 0,
+            class_mask=build_class_mask(contribution.sample_counts) if contribution else b"",
             checksum=contribution.checksum if contribution else 0,
             receipts=receipts,
             lost=subtract_ranges(execution.tiles.owned, held),

@@ -10,6 +10,7 @@ import msgspec
 
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import (
+    EncodedReports,
     NodeReport,
     ReportMessage,
     RoundHeader,
@@ -35,8 +36,6 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
 
     Tiles without a receipt are not handed off, and a later report names the other lost tiles.
     """
-    if len(encode(reports)) <= byte_count:
-        return reports
     limit = max(
         (
             len(rows)
@@ -69,7 +68,7 @@ class SumRelay:
         """The children whose reports are awaited."""
         self._streams = {child.source: InboundSum() for child in child_hops if child.has_model}
         """The children that are, or may become, terms of the sum."""
-        self._reports: list[NodeReport] = []
+        self._reports: list[EncodedReports] = []
         self._chunk_count = self._tensor_byte_count = 0
         self._is_broken = False
         self._missed_hops: set[MissedHop] = set()
@@ -85,10 +84,10 @@ class SumRelay:
         stream = self._streams.get(message.source)
         if stream and stream.add_last_piece(message.last_piece, self._header.sum_piece_count):
             del self.children[message.source]
-            self._reports += message.reports
+            self._reports.append(message.encoded_reports)
         else:
             self._drop_sum(message.source)
-            self._reports += withdraw_updates(message.reports)
+            self._reports.append(EncodedReports.from_reports(withdraw_updates(message.reports)))
 
     def add_missed_hop(self, kind: HopKind, source: int) -> None:
         """Name source in the report, because its hop of kind has timed out."""
@@ -138,17 +137,20 @@ class SumRelay:
     def build_report_send(self, report: NodeReport | None, update: PackedUpdate | None) -> Send:
         """End the stream. Call this after build_chunk_sends, once no child is awaited."""
         hop, piece = self._hop, None
-        reports = [*self._reports, report] if report else self._reports
+        own_reports = [EncodedReports(1, encode(report))] if report else []
+        reports = EncodedReports.concatenate(self._reports + own_reports)
         if self._chunk_count and not self._is_broken:
             assert hop.has_model, "a partial sum needs a hop with has_model"
             piece = self._add_next_pieces(update)
         else:
-            reports = withdraw_updates(reports)
+            reports = EncodedReports.from_reports(withdraw_updates(reports.decode_reports()))
         missed_hops = tuple(sorted(self._missed_hops))
         byte_count = hop.bits / 8 - self._header.nominal_ratio * self._tensor_byte_count
         if byte_count > 0:  # a hop of format version 1 reserves nothing beside its tensor
             byte_count -= MESSAGE_HEADER_BYTES + len(encode(missed_hops))
-            reports = truncate_reports(reports, byte_count)
+            if len(reports.data) > byte_count:
+                truncated = truncate_reports(reports.decode_reports(), byte_count)
+                reports = EncodedReports.from_reports(truncated)
         start_s, end_s, bits = hop.slice_interval(self._get_share(self._chunk_count), 1)
         message = ReportMessage(self._tag, hop.source, end_s, reports, piece, missed_hops)
         return Send(hop.target, message, HopKind.REDUCE, start_s, bits, hop.contact)

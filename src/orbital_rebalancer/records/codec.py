@@ -1,16 +1,19 @@
 """MessagePack encoding of records and messages.
 
 An array is extension type 1: a type code (u8), a dimension count (u8), each dimension (u32) and
-the little-endian data. Only the element types in ARRAY_TYPES decode, so no input creates objects.
+the little-endian data. In extension type 2, which only log entries use, columns.py has packed the
+data. Only the element types in ARRAY_TYPES decode, so no input creates objects.
 """
 
 import struct
+import zlib
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.records import arrays
+from orbital_rebalancer.records.columns import pack_array, unpack_array
 
 FORMAT_VERSION = 8
 """Version of the commit log, history, world and satellite journal formats."""
@@ -42,31 +45,45 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
 """An element type's index is its stored type code, so only append to this tuple."""
 
 _TYPE_CODES = {dtype: code for code, dtype in enumerate(ARRAY_TYPES)}
-_ARRAY_EXTENSION = 1
+_ARRAY_EXTENSION, _PACKED_EXTENSION = 1, 2
+_MIN_PACKED_BYTES = 512
 _MIN_VIEW_BYTES = 2**18
 """A byte array of this size stays in the frame that it was decoded from, if that is writable."""
+
+
+def _encode_header(value: Any) -> bytes:
+    return struct.pack(f"<BB{value.ndim}I", _TYPE_CODES[value.dtype], value.ndim, *value.shape)
 
 
 def _encode_array(value: Any) -> Any:
     if isinstance(value, np.generic):
         return value.item()
-    header = struct.pack(f"<BB{value.ndim}I", _TYPE_CODES[value.dtype], value.ndim, *value.shape)
-    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, b"".join((header, value.ravel())))
+    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, b"".join((_encode_header(value), value.ravel())))
+
+
+def _encode_packed_array(value: Any) -> Any:
+    if value.nbytes < _MIN_PACKED_BYTES:
+        return _encode_array(value)
+    return msgspec.msgpack.Ext(_PACKED_EXTENSION, _encode_header(value) + pack_array(value))
 
 
 def _decode_array(code: int, data: memoryview) -> Any:
     try:
         shape = struct.unpack_from(f"<{data[1]}I", data, 2)
         elements, dtype = data[2 + 4 * len(shape) :], ARRAY_TYPES[data[0]]
+        if code == _PACKED_EXTENSION:
+            return unpack_array(elements, dtype, shape)
         if len(elements) >= _MIN_VIEW_BYTES and dtype.itemsize == 1 and not elements.readonly:
             return np.frombuffer(elements, dtype).reshape(shape)
         # The bytearray copy is aligned and writable, and does not keep the frame alive.
         return np.frombuffer(bytearray(elements), dtype).reshape(shape)
-    except (IndexError, ValueError, struct.error) as error:
+    except (IndexError, ValueError, struct.error, zlib.error, MemoryError) as error:
         raise msgspec.DecodeError(f"malformed array in extension {code}: {error}") from error
 
 
 encode = msgspec.msgpack.Encoder(enc_hook=_encode_array).encode
+encode_packed = msgspec.msgpack.Encoder(enc_hook=_encode_packed_array).encode
+"""Slower, and several times smaller for tables of satellites."""
 
 
 def build_decoder(record_type: Any) -> msgspec.msgpack.Decoder[Any]:

@@ -43,13 +43,14 @@ class Member:
         fields = ["kind", "source", "target", "contact", "start_s", "end_s", "bits"]
         hops[fields] = HopKind.REDUCE, MEMBER, LEADER, self._contact, start_s + 8, start_s + 9, 1e5
         statuses = {None: [], OWNED: [OWNED], RECLAIMABLE: [RETAINED, RECLAIMABLE]}[status]
-        owned = np.reshape([(self.tile, self.tile + 1, value) for value in statuses], (-1, 3))
+        empty_classes = [(first, first, OWNED) for first in self.cluster.job.class_offsets[:-1]]
+        owned = np.array(empty_classes + [(self.tile, self.tile + 1, value) for value in statuses])
         parts = pack_parts(
             nodes=np.array([(MEMBER, 1, True, 60.0, 0.0, 0.0)], PLAN_NODE),
             sample_counts=np.zeros((1, 10), int),
             row_counts=np.array([[1, len(owned), 0, 0]]),
             hops=hops,
-            owned=owned.astype(int),
+            owned=owned,
             dispatches=np.zeros(0, DISPATCH),
             receipt_requests=np.zeros(0, RECEIPT_REQUEST),
         )

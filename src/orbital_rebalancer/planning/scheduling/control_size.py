@@ -28,6 +28,13 @@ MAX_SLACK_BITS = 8.0 * 64_000
 EXPECTED_HOP_COUNT = 5
 """HOP rows reserved in a satellite's part. Over a whole forest the mean is 4."""
 
+REPORTED_RANGE_COUNT = 3
+REPORT_ROW_BYTES = 20
+"""A report reserves one range each of lost, reclaimed and unlisted tiles.
+
+Further ones use what the subtree, HEADER_BITS and the slack leave, or else follow in later reports.
+"""
+
 HOP_BITS = 8.0 * HOP.itemsize
 NODE_BYTES = PLAN_NODE.itemsize + 4 * 4
 """A satellite's row, and its four offsets into the other tables of a plan."""
@@ -39,7 +46,8 @@ def bound_control_bits(
     snapshot: PlannerInput, hop_counts: Counts, sent_counts: Counts, received_counts: Counts
 ) -> tuple[FloatArray, FloatArray]:
     """Return the sizes of each satellite's part and report, given its hops and transfers."""
-    open_counts = np.bincount(snapshot.open_transfers.rows["target"], None, len(snapshot.silent))
+    count = len(snapshot.silent)
+    open_counts = np.bincount(snapshot.open_transfers.rows["target"], None, count)[:count]
     range_counts, class_count = snapshot.range_counts, snapshot.held_counts.shape[1]
     dispatch_counts = sent_counts + range_counts * (sent_counts > 0)
     count_bytes = np.min_scalar_type(snapshot.held_counts.max(initial=2**8)).itemsize
@@ -48,8 +56,8 @@ def bound_control_bits(
     byte_counts = NODE_BYTES + count_bytes * class_count + range_bytes * range_counts
     byte_counts = byte_counts + DISPATCH.itemsize * dispatch_counts
     byte_counts += RECEIPT_REQUEST.itemsize * open_counts
-    row_counts = range_counts + 2 * MAX_RECEIPT_COUNT * (received_counts + open_counts)
-    report_bits = 8.0 * (64 + 5 * (class_count + hop_counts) + 16 * row_counts)
+    row_counts = REPORTED_RANGE_COUNT + MAX_RECEIPT_COUNT * (received_counts + open_counts)
+    report_bits = 8.0 * (80 + class_count // 8 + 5 * hop_counts + REPORT_ROW_BYTES * row_counts)
     return 8.0 * byte_counts + HOP_BITS * hop_counts, report_bits
 
 
@@ -64,7 +72,9 @@ class ControlSize(NamedTuple):
         """Return what the hop on each of tree's links reserves, or the most in any tree."""
         bits = tree.sum_subtrees(self.satellite_bits) if tree else self.satellite_bits.sum()
         slack_bits = np.minimum(links.rate_bps * SLACK_S, MAX_SLACK_BITS)
-        return np.asarray(np.ceil(bits + self.shared_bits + slack_bits))
+        # Giving up a part of the slack leaves few distinct sizes, which the log compresses.
+        step_bits = np.ldexp(1.0, np.maximum(np.frexp(slack_bits)[1] - 2, 0))
+        return np.asarray((np.ceil(bits + self.shared_bits) + slack_bits) // step_bits * step_bits)
 
 
 class MessageSizes(NamedTuple):
@@ -82,8 +92,8 @@ class MessageSizes(NamedTuple):
 def reserve_sizes(
     snapshot: PlannerInput, cost: RoundCost, transfer_counts: IntArray | int = 0
 ) -> MessageSizes:
-    """Reserve bits for transfer_counts transfers at each satellite, and for probing suspects."""
-    hop_counts = EXPECTED_HOP_COUNT + 2 * transfer_counts
+    """Reserve bits for transfer_counts TILES hops at each satellite, and for probing suspects."""
+    hop_counts = EXPECTED_HOP_COUNT + transfer_counts
     plans, reports = (
         ControlSize(bits, HEADER_BITS + float(bits[snapshot.silent].sum()))
         for bits in bound_control_bits(snapshot, hop_counts, transfer_counts, transfer_counts)

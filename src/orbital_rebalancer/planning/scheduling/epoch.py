@@ -28,6 +28,7 @@ from orbital_rebalancer.planning.scheduling.candidates import (
 )
 from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
+from orbital_rebalancer.planning.scheduling.links import TIME_STEP_S, round_time_down
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
@@ -322,12 +323,13 @@ def _build_draft(builder: CandidateBuilder, candidate: Candidate) -> RoundDraft:
     training_s = builder.compute_training_times(totals)
     forest = replace(candidate.forest, trains=totals > 0)
     forest = replace(forest, deadline_s=forest.deadline_s - forest.compute_slack(training_s))
-    forest.deadline_s = min(forest.deadline_s + builder.demand.ground_s, world.contacts.end_s)
+    step_count = math.ceil((forest.deadline_s + builder.demand.ground_s) / TIME_STEP_S)
+    forest.deadline_s = min(step_count * TIME_STEP_S, world.contacts.end_s)
     # Training as late as possible lets the round's own income pay for it.
     trainers = totals.nonzero()[0]
     training = np.zeros(len(trainers), TRAINING)
     training["satellite"], training["end_s"] = trainers, forest.departures_s[trainers]
-    start_s = training["end_s"] - training_s[trainers]
+    start_s = round_time_down(training["end_s"] - training_s[trainers])
     training["start_s"] = np.maximum(start_s, forest.ready_s[trainers])
     usable_s = np.minimum(builder.compute_training_times(builder.max_totals), candidate.duration_s)
     affordable = candidate.affordable_totals

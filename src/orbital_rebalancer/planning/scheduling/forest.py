@@ -53,7 +53,7 @@ class Forest:
         )
         self.departures_s = np.where(self.broadcast.plans.is_root, self.deadline_s, -np.inf)
         """Per node, the start of its REDUCE hop: the deadline at a station, -inf if it has none."""
-        self.departures_s[self.members] = start_s
+        self.departures_s[self.members] = reduce_hops["start_s"]
         is_member = np.isfinite(self.departures_s)
         hops, self.arrivals_s, self.ready_s = self.broadcast.build_hops(is_member, self.trains)
         self.hops = np.concatenate([hops, reduce_hops])

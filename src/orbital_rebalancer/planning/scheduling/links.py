@@ -12,8 +12,10 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.schedule import MeasuredRate, PlannerInput
 
-ROUNDING_MARGIN_S = 1e-7
-"""Added to every hop so that end_s - start_s >= bits / rate_bps holds in floating point."""
+TIME_STEP_S = 2.0**-20
+"""Hops start and end at multiples of this, which halves their size in the log."""
+ROUNDING_MARGIN_S = 8 * TIME_STEP_S
+"""Added to every hop so that end_s - start_s >= bits / rate_bps holds after that rounding."""
 
 LOOPBACK_RATE_BPS = 1e20
 
@@ -80,8 +82,14 @@ class Links(NamedTuple):
         hops["source"], hops["target"], hops["contact"] = self.source, self.target, self.contact
         if end_s is None:
             end_s = start_s + bits / self.rate_bps + ROUNDING_MARGIN_S / 2
-        hops["start_s"], hops["end_s"] = start_s, np.minimum(end_s, self.end_s)
+        hops["start_s"] = np.ceil(start_s / TIME_STEP_S) * TIME_STEP_S
+        hops["end_s"] = round_time_down(np.minimum(end_s, self.end_s))
         return hops
+
+
+def round_time_down(times_s: FloatArray) -> FloatArray:
+    """Return the largest multiples of TIME_STEP_S that do not exceed times_s."""
+    return np.floor(times_s / TIME_STEP_S) * TIME_STEP_S
 
 
 def _find_factors(links: Links, slow_rates: tuple[MeasuredRate, ...]) -> FloatArray:

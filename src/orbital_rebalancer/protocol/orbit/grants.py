@@ -25,7 +25,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
 from orbital_rebalancer.protocol.orbit.calls import AskService, PlanRequest, PlanResult
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.lease_state import LeaseState, Supply
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 
 PROBE_LATENCY_FACTOR = 1.5
@@ -296,7 +296,7 @@ class GrantSender:
             tensors=weights,
             checkpoint=state.keepers[0][0] if is_kept and not has_model else "",
             has_model=has_model,
-            state=zlib.compress(encode(committed)),
+            state=zlib.compress(encode_packed(committed)),
             notice=self._outbox.build_notice(),
             rescue_count=state.rescue_count,
             probation_end_s=state.probation_end_s,

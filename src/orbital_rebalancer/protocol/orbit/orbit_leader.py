@@ -55,7 +55,7 @@ from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.protocol.ticks import build_ticks
 from orbital_rebalancer.records.chain import decode_entry
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode, encode_packed
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -166,7 +166,10 @@ class OrbitLeader:
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
         # Encoding a rewound plan again would change its hash if Plan has gained a field since.
-        entries, tag = call.entries if journaled else [encode(plan)], Tag(term, plan.epoch, 0)
+        entries, tag = (
+            call.entries if journaled else [encode_packed(plan)],
+            Tag(term, plan.epoch, 0),
+        )
         try:
             tenure.stop = yield from self._run_plan(plan, entries, tag, slot, journaled)
         except DivergenceError as error:
@@ -217,7 +220,9 @@ class OrbitLeader:
         return True
 
     def _append_record(self, record: Commit | Succession) -> Effects[None]:
-        yield AskService(JournalRequest(payload := encode(record)))
+        # See _begin_tenure: an entry of an earlier format must keep its hash.
+        payload = (encode_packed if record.format_version >= 8 else encode)(record)
+        yield AskService(JournalRequest(payload))
         append_entry(self._replica, payload)
 
     def _close_open_plan(self) -> Effects[None]:

@@ -17,7 +17,7 @@ from orbital_rebalancer.protocol.orbit.bundles import Replica
 from orbital_rebalancer.protocol.orbit.replica import append_entry
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Plan, decode_log_record
 from orbital_rebalancer.records.schedule import Schedule
@@ -54,7 +54,7 @@ def repair_round(
     if journaled:
         payload = journaled[0]
     elif amendment := (yield from _plan_amendment(replica, outcome, *window_s, withheld_wh)):
-        payload = encode(amendment)
+        payload = encode_packed(amendment)
     else:
         return
     if isinstance(plan := decode_log_record(payload), Plan):
