@@ -100,7 +100,7 @@ def find_missed_updates(epoch: LoggedEpoch, initial_counts: IntArray) -> BoolArr
     These satellites were planned to train, or were left out because they were silent or had lost
     all of their tiles. A relay without tiles, now and in initial_counts, has no update to miss.
     """
-    if (outcome := epoch.commit.get_round()) is None:
+    if (outcome := epoch.commit.get_round()) is None or epoch.plans[0].schedule.ground_round:
         return np.zeros(len(initial_counts), bool)
     previous = epoch.previous
     is_missed = previous.suspects | (previous.silent & epoch.commit.silent)

@@ -53,6 +53,18 @@ class RoundCost(NamedTuple):
         return np.asarray(np.where(np.asarray(term_counts) > 0, bits, 0.0))
 
 
+class GroundCost(NamedTuple):
+    """The mission time of a round that the ground trains."""
+
+    sample_s: float
+    fixed_s: float
+    commit_s: float
+    """The server's step and ground.round_overhead_s, which follow the training."""
+
+    def compute_training_time(self, sample_count: int) -> float:
+        return self.fixed_s + self.sample_s * sample_count
+
+
 def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
     """Return the nominal size of the model over its real size."""
     return 8 * scenario.training.model_bytes / (FLOAT_BITS * layout.size)
@@ -116,4 +128,19 @@ def compute_round_cost(
         server_s=server_s,
         step_s=server_s * scenario.ground.flops / satellite_flops,
         model_share=get_stage_layout(layout, recipe.stage).size / layout.size,
+    )
+
+
+def compute_ground_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> GroundCost:
+    """The ground works on tiles at ground.tiles_per_s, and on parameters at ground.flops."""
+    ground, work = scenario.ground, count_trainer_work(recipe, layout)
+    assert ground.tiles_per_s is not None
+    tile_flop_s = 1 / (ground.tiles_per_s * work.whole_pass_flops)
+    flop_s = compute_nominal_ratio(layout, scenario) / ground.flops
+    sample_flops, round_flops = work.parameter_flops
+    round_flops += _count_codec_flops(recipe, layout)
+    return GroundCost(
+        sample_s=tile_flop_s * (work.pass_flops + work.tile_flops[0]) + flop_s * sample_flops,
+        fixed_s=tile_flop_s * work.tile_flops[1] + flop_s * round_flops,
+        commit_s=flop_s * count_server_flops(recipe, layout) + ground.round_overhead_s,
     )

@@ -86,4 +86,5 @@ class TileAccount:
 
 
 def _sum_by_satellite(satellites: IntArray, counts: IntArray, satellite_count: int) -> IntArray:
-    return np.bincount(satellites, counts, satellite_count).astype(np.int64)
+    """The ground's stations have no element."""
+    return np.bincount(satellites, counts, satellite_count)[:satellite_count].astype(np.int64)

@@ -46,7 +46,7 @@ class Period(NamedTuple):
 
 def has_failed_round(epoch: LoggedEpoch) -> bool:
     """Whether epoch planned training and completed no round."""
-    return epoch.commit.get_round() is None and len(epoch.plans[0].schedule.training) > 0
+    return epoch.commit.get_round() is None and epoch.plans[0].schedule.has_round
 
 
 def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray) -> Period:
@@ -64,7 +64,10 @@ def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray
     if epoch.commit.get_round() is None:
         phases = Phases(uncommitted_s=planned_end_s - schedule.start_s)
     else:
-        training_s = schedule.training["start_s"].mean(), schedule.training["end_s"].mean()
+        if ground_round := schedule.ground_round:
+            training_s = ground_round.start_s, ground_round.end_s
+        else:
+            training_s = schedule.training["start_s"].mean(), schedule.training["end_s"].mean()
         phases = Phases(*np.diff([schedule.start_s, *training_s, planned_end_s]).tolist())
     parts = TimeParts(**time_use._asdict() | shared)
     return Period(end_s, parts, phases._replace(**shared))
