@@ -10,11 +10,11 @@ from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.flows import solve_flows
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
 from orbital_rebalancer.planning.routing.packing import continue_transfers, pack_routes
 from orbital_rebalancer.planning.routing.paths import label_components
+from orbital_rebalancer.planning.routing.regions import solve_region
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import PRIORITY_SHARE, restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
@@ -68,11 +68,11 @@ class Router:
             is_open = (links.start_s <= middle_s) & (middle_s < links.end_s)
             plan = FlowPlan(routes=tuple(route_to_nearest(demand, links.select(is_open))))
         else:
-            plan = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
+            plan = solve_region(self._build_network(state, bounds_s, end_s), demand, state)
         if plan.is_empty and state.waits_for_contacts:
             period_s = float(self._world.energy.period_s.max())
             bounds_s = np.append(start_s, end_s + np.linspace(0, period_s, WAITING_SLOT_COUNT + 1))
-            plan = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
+            plan = solve_region(self._build_network(state, bounds_s, end_s), demand, state)
         return replace(plan, end_s=end_s, look_ahead_end_s=float(bounds_s[-1]))
 
     def pack(self, plan: FlowPlan, state: RoutingState) -> PackedTransfers:
@@ -147,11 +147,16 @@ class Router:
         self, demand: Demand, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
     ) -> tuple[FlowNetwork, SupplyAndDemand]:
         """Return the flow problem over the slots, of which those before end_s are executed."""
+        network = self._build_network(state, slot_bounds_s, end_s)
+        return network, build_supply_and_demand(demand, network, state)
+
+    def _build_network(
+        self, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
+    ) -> FlowNetwork:
         start_s = float(slot_bounds_s[0])
         links = self._find_links(state, start_s, float(slot_bounds_s[-1]))
         epoch = Reservations(self._world, links, state, self._tile_bits)
-        network = build_network(links, epoch, state, slot_bounds_s, end_s)
-        return network, build_supply_and_demand(demand, network, state)
+        return build_network(links, epoch, state, slot_bounds_s, end_s)
 
     def _find_links(
         self, state: RoutingState, start_s: float, end_s: float, has_uplinks: bool = False
