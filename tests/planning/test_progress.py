@@ -4,13 +4,15 @@ import pytest
 from planning.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.prediction.progress import (
+    MAX_MISSED_PROGRESS,
     Estimate,
     ProgressState,
     estimate_remaining_progress,
+    limit_progress,
     record_accuracy,
     record_progress,
 )
-from orbital_rebalancer.scenario.schema import DataSettings, Scenario
+from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 
 PREDICTOR = build_sgd_predictor(Scenario(data=DataSettings(source="images")), 10)
 SAMPLES = np.full((60, 10), 51.2)
@@ -90,3 +92,9 @@ def test_lagging_accuracies_and_serialization_give_the_same_state():
     assert msgspec.structs.astuple(state) == pytest.approx(msgspec.structs.astuple(expected))
     with pytest.raises(ValueError, match="already have an accuracy"):
         record_accuracy(state, 0.5, TARGET)
+
+
+@pytest.mark.parametrize(("class_recall", "expected"), [(0.0, 1.0), (0.5, MAX_MISSED_PROGRESS)])
+def test_one_absent_class_limits_the_progress_only_under_a_recall_target(class_recall, expected):
+    training = TrainingSettings(target_accuracy=0.8, target_class_recall=class_recall)
+    assert limit_progress(1.0, np.zeros(1), np.arange(10) == 0, training)[0] == expected

@@ -111,9 +111,9 @@ def test_nothing_moves_if_the_whole_round_is_balanced():
 @pytest.mark.parametrize("policy", ["none", "full", "floor:100"])
 def test_planned_predicts_no_loss_to_a_fixed_policy_beyond_the_tie_breaks(policy):
     planned, fixed = (
-        decide_first(*build_walker_case({"planner.policy": name})) for name in ("planned", policy)
+        forecast_case(*build_walker_case({"planner.policy": name})) for name in ("planned", policy)
     )
-    assert planned.outcome.time_s < 1.03 * fixed.outcome.time_s
+    assert planned.mission_time_s < 1.03 * fixed.mission_time_s
 
 
 def test_an_algorithm_that_makes_no_progress_is_replaced_but_not_by_local_steps():
@@ -286,8 +286,8 @@ def test_a_round_does_not_wait_for_the_return_of_a_class_that_has_just_trained()
     assert next(epoch for epoch in schedules if epoch.deadline_s > 20).deadline_s < 30
 
 
-@pytest.mark.parametrize(("water_only_count", "has_move"), [(24, False), (30, True)])
-def test_the_first_move_needs_a_gain_above_the_error_of_a_roll_out(water_only_count, has_move):
+@pytest.mark.parametrize("water_only_count", [24, 30])
+def test_the_first_move_is_chosen_however_small_its_predicted_gain(water_only_count):
     counts = np.where(np.arange(60)[:, None] < water_only_count, WATER_ONLY_COUNTS[1], 2000)
     case = build_walker_case(
         SLOW_ARITHMETIC | {"data.tile_bytes": 1.5e9, "data.storage_bytes": 1e16}
@@ -295,7 +295,7 @@ def test_the_first_move_needs_a_gain_above_the_error_of_a_roll_out(water_only_co
     selection = select_first_decision(build_planner(*case[:2], counts))
     unmoved, moved, *_ = selection.candidates
     assert moved.arrival_s < unmoved.arrival_s
-    assert selection.best.proposal.has_move == has_move
+    assert selection.best.proposal.has_move
 
 
 def test_a_leader_stops_training_long_after_the_predicted_end_until_it_gets_accuracies():

@@ -1,8 +1,11 @@
 """The planner takes the candidate with the earliest forecast."""
 
+import os
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
-from planning.scheduling_worlds import build_planner, build_walker_case
+from planning.scheduling_worlds import build_planner, build_scenario, build_walker_case, build_world
 from planning.test_search import AUTO, SLOW_ARITHMETIC, WATER_ONLY_COUNTS, forecast_case
 
 from orbital_rebalancer.planning.explain import explain_plan
@@ -30,8 +33,35 @@ def test_forecast_of_planned_is_no_later_than_that_of_a_fixed_policy(policy):
         forecast_case(*build_walker_case(CHANGING_PAIRS | {"planner.policy": name}))
         for name in ("planned", policy)
     )
-    margin = 1.0 if policy == "none" else 1.1
-    assert planned.mission_time_s <= margin * fixed.mission_time_s
+    assert planned.mission_time_s <= fixed.mission_time_s
+
+
+def build_small_fleet(seed):
+    """Return a planner of 9 to 20 satellites with random links, rates and classes."""
+    rng = np.random.default_rng(seed)
+    overrides = AUTO | {
+        "constellation.planes": int(rng.integers(3, 5)),
+        "constellation.satellites_per_plane": int(rng.integers(3, 6)),
+        "constellation.altitude_km": 4000,
+        "links.max_range_km": int(rng.choice([9000, 11000, 16000])),
+        "links.terminal_count": int(rng.integers(1, 4)),
+        "ground.uplink_rate_bps": float(rng.choice([4e5, 2e7, 1e9])),
+        "data.tile_bytes": float(rng.choice([1e6, 27e6])),
+        "training.algorithm": "shampoo",
+        "training.tiles_per_s": float(rng.choice([2, 20])),
+        "training.target_accuracy": 0.8,
+    }
+    world = build_world(scenario := build_scenario(overrides))
+    shares = rng.dirichlet([rng.choice([0.05, 0.3])] * 10, world.satellite_count)
+    return build_planner(scenario, world, rng.multinomial(3000, shares))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PLANNER_RANKING_SEEDS", 5))))
+def test_no_candidate_of_a_generated_fleet_has_an_earlier_forecast_than_the_chosen(seed):
+    selection = select_first_decision(build_small_fleet(seed))
+    listed = [x for x in selection.candidates if x.rollout.steps or x in selection.required]
+    assert len(listed) > 1
+    assert selection.best.arrival_s == min(candidate.arrival_s for candidate in listed)
 
 
 def test_plan_lists_the_chosen_candidate_beside_no_move_and_the_ground():
@@ -40,6 +70,7 @@ def test_plan_lists_the_chosen_candidate_beside_no_move_and_the_ground():
     assert {("ground", "none"), ("orbit", "none")} <= {(row.aggregator, row.move) for row in rows}
     assert [row.mission_time_s for row in rows if row.is_chosen] == [planned.mission_time_s]
     unmoved_s = min(row.mission_time_s for row in rows if row.move == "none")
+    assert planned.mission_time_s == min(row.mission_time_s for row in rows)
     assert planned.mission_time_s <= unmoved_s == explanation.forecasts["none"].mission_time_s
 
 

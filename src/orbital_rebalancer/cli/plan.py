@@ -127,10 +127,7 @@ def _print_plan(report: dict[str, Any]) -> None:
 
 
 def _print_alternatives(alternatives: Sequence[Any]) -> None:
-    print(
-        "\nThe planner has scheduled these candidates. The earliest wins, but a move and a lease "
-        "must each gain 5%, and a move more if it needs much energy:"
-    )
+    print("\nThe planner has scheduled these candidates. The earliest wins:")
     print_table(
         ("leader", "algorithm", "move", "time (s)", "moved tiles", "energy (Wh)", "chosen"),
         (
@@ -141,10 +138,11 @@ def _print_alternatives(alternatives: Sequence[Any]) -> None:
                 _format_time(row.mission_time_s, row.reaches_target),
                 row.moved_tile_count,
                 row.energy_wh,
-                "yes" if row.is_chosen else "no",
+                "yes" if row.is_chosen else "no" if row.fits_budget else "no: exceeds the budget",
             )
             for row in sorted(
-                alternatives, key=lambda row: (not row.reaches_target, row.mission_time_s)
+                alternatives,
+                key=lambda row: (not row.reaches_target, row.mission_time_s, not row.is_chosen),
             )
         ),
     )

@@ -169,7 +169,7 @@ class CostModel:
             )
             is_absent = (self._period_members[period] & is_trainer) @ counts < 1
             progress, missed_progress = limit_progress(
-                progress, missed_progress, is_absent, self.scenario.training.planned_accuracy
+                progress, missed_progress, is_absent, self.scenario.training
             )
             work = round_count, duty @ energy_wh, round_count * (duty @ totals)
             sums.append(sums[-1] + (progress, duration_s, *work))

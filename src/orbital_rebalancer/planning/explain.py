@@ -59,6 +59,8 @@ class Alternative(msgspec.Struct, frozen=True):
     moved_tile_count: int
     energy_wh: float
     is_chosen: bool
+    fits_budget: bool
+    """Whether training.energy_budget_wh covers it with its margin. Others rank last."""
 
 
 class PlanExplanation(msgspec.Struct, frozen=True):
@@ -143,6 +145,7 @@ def _describe_candidate(
         forecast.moved_tile_count,
         forecast.energy_wh,
         candidate is best,
+        not candidate.overspending_cost,
     )
 
 

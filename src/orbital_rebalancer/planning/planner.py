@@ -262,7 +262,7 @@ class Planner:
         if probes := self._schedule_probes(snapshot, state, draft):
             return replace(probes, start_s=start_s)
         if len(draft.training):
-            state.record_round(draft, snapshot, self._training.planned_accuracy)
+            state.record_round(draft, snapshot, self._training)
             record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
         state.silent_count = int(snapshot.silent.sum())
 
@@ -464,7 +464,7 @@ class Planner:
         after = replace(state, predicted_rounds=draft.predicted_rounds)
         is_sampled = (draft.sample_totals @ snapshot.held_counts)[snapshot.held_counts.any(0)] > 0
         if snapshot.leader is None or not state.path.stock_count or state.overrun > 1:
-            after.record_round(draft, snapshot, self._training.planned_accuracy)
+            after.record_round(draft, snapshot, self._training)
         elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
             return True
         elif self._training.has_recall_target and _is_at_class_limit(snapshot, state, draft):

@@ -18,6 +18,7 @@ from orbital_rebalancer.prediction.progress import (
 )
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.stage_release import StageProgress
 
 MIN_REMAINING_SHARE = 0.1
@@ -85,7 +86,11 @@ class PlannerState(msgspec.Struct, kw_only=True):
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
 
     def record_round(
-        self, draft: RoundDraft, snapshot: PlannerInput, target: float, repeat_count: int = 1
+        self,
+        draft: RoundDraft,
+        snapshot: PlannerInput,
+        training: TrainingSettings,
+        repeat_count: int = 1,
     ) -> None:
         """Record the round's size, and discount its progress if it lacks needed classes."""
         totals, held_counts = draft.sample_totals, snapshot.held_counts
@@ -98,7 +103,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
             repeat_count / draft.predicted_rounds,
             np.array(self.missed_progress),
             is_absent,
-            target,
+            training,
         )
         self.predicted_rounds = repeat_count / progress
         self.missed_progress = tuple(missed.tolist())

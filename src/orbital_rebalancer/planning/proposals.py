@@ -1,7 +1,7 @@
 """The few decisions that the search proposes for a roll-out.
 
-The proposals of "planned" include those of "none" and of BASELINE_POLICIES unchanged, so its
-forecast is never later than theirs.
+The proposals of "planned" include those of "none" unchanged, so its forecast is never later. They
+include those of BASELINE_POLICIES wherever better data could shorten the job.
 """
 
 import math
@@ -141,7 +141,7 @@ class Proposer:
         return [_build_proposal(search, decision, True)]
 
     def _is_sooner(self, path: LeaderPath, other: LeaderPath) -> bool:
-        start_s, ratio = self._snapshot.time_s, math.exp(TUNING.min_move_gain)
+        start_s, ratio = self._snapshot.time_s, math.exp(TUNING.min_stock_gain)
         return ratio * (path.finish_s - start_s) < other.finish_s - start_s
 
     def _search_path(self, rules: PathRules) -> LeaderPath:

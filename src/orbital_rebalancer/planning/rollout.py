@@ -46,6 +46,12 @@ ELAPSED_SHARE = 0.08
 MAX_MOVING_STRIDE_S = 90.0
 """Routes follow the contacts only if they are solved this often."""
 
+TRAFFIC_EXPONENT = 0.06
+"""A job takes (1 + the energy of tiles beside its rounds / that of the rounds) ** this as long.
+
+Neither the strides nor the predictor show that delay. journal/ranking.md has the measurements.
+"""
+
 MAX_STEP_COUNT = 128
 MAX_WORK = 160
 MAX_SATELLITE_STEP_COUNT = 60_000
@@ -74,7 +80,8 @@ class Rollout:
         """The state before and after each of steps."""
         self.steps: list[Step] = []
         self.progresses = [0.0]
-        """At each snapshot: the completed share of decision.remaining_progress."""
+        """At each snapshot: the completed share of decision.remaining_progress * slowdown."""
+        self.slowdown, self._transfer_wh, self._traffic_wh = 1.0, 0.0, 0.0
         self.error: InfeasibleError | None = None
         """Why no epoch follows the last snapshot, if none does."""
         self._state, self._start_progress = state, state.progress.progress
@@ -224,6 +231,7 @@ class Rollout:
         """
         strategy, ideal_s = self.planner.strategy, 0.0
         predictor = strategy.get_option(self.decision.action).predictor
+        total = self.decision.remaining_progress * self.slowdown
         for index, (schedule, end, epoch_count, totals) in enumerate(self.steps):
             duration_s, class_count = end.time_s - schedule.start_s, end.held_counts.shape[1]
             if schedule.recipe:
@@ -232,20 +240,13 @@ class Rollout:
                 )
                 samples = np.asarray(totals[:, None] * np.full(class_count, 1 / class_count))
                 rounds = bind_held_counts(predictor, counts).predict_rounds(samples)
-                progress = (
-                    np.ptp(self.progresses[index : index + 2]) * self.decision.remaining_progress
-                )
+                progress = np.ptp(self.progresses[index : index + 2]) * total
                 ideal_s += duration_s * min(float(progress) * rounds / epoch_count, 1)
             elif not len(schedule.hops):
                 ideal_s += duration_s * (
                     schedule.leader is None
                 )  # a lease, or a gap between passes
         return 1 - ideal_s / max(self.end_s - self.snapshots[0].time_s, 1e-9)
-
-    def measure_pace(self, end_s: float) -> float:
-        """Return the share of the progress in the later half of the time until end_s."""
-        times_s = [snapshot.time_s for snapshot in self.snapshots]
-        return float(np.ptp(np.interp([(times_s[0] + end_s) / 2, end_s], times_s, self.progresses)))
 
     def _bound_rest(self, time_s: float, share: float) -> float:
         """Correct the extrapolated time_s to that share by what the search has seen ahead.
@@ -290,7 +291,7 @@ class Rollout:
         is_short = is_led and state.is_training and 2 * state.round_s < stride_s
         if is_short and not needs_restoration(planner.scenario, snapshot):
             share = min(1 - self.progresses[-1], 1 / MIN_STRIDE_COUNT)
-            limit = share * self.decision.remaining_progress
+            limit = share * self.decision.remaining_progress * self.slowdown
             step = take_stride(planner, snapshot, replace(state), stride_s, limit)
         budget_wh = planner.scenario.training.energy_budget_wh or math.inf
         if step and step.end.spent_wh <= budget_wh:
@@ -323,12 +324,23 @@ class Rollout:
             min_stride_s = max(min_stride_s, 2 * planner.redistributor.tile_s)
         return min(max(stride_s, min_stride_s), planner.scenario.training.horizon_s - time_s)
 
+    def _record_progress(self, share: float) -> None:
+        """Append the share of decision.remaining_progress, and rescale all by the new slowdown."""
+        transfer_wh = self.sum_transfer_energy(len(self.steps) - 1)
+        self._transfer_wh += transfer_wh
+        self._traffic_wh += transfer_wh * bool(self.steps[-1].schedule.recipe)
+        training_wh = self.snapshots[-1].spent_wh - self.snapshots[0].spent_wh - self._transfer_wh
+        ratio = self._traffic_wh * min(share, 1) / training_wh if training_wh > 0 else 0.0
+        shares = [*(value * self.slowdown for value in self.progresses), share]
+        self.slowdown = (1 + ratio) ** TRAFFIC_EXPONENT
+        self.progresses = [value / self.slowdown for value in shares]
+
     def _record_step(self, step: Step) -> None:
         schedule, self._state = step.schedule, self.planner.restore_state(step.end)
         progress = self._state.progress.progress - self._start_progress
         self.steps.append(step)
         self.snapshots.append(step.end)
-        self.progresses.append(progress / self.decision.remaining_progress)
+        self._record_progress(progress / self.decision.remaining_progress)
         weight = 1.0 if schedule.recipe else IDLE_STEP_WEIGHT
         if len(schedule.transfers):  # A stock is routed without a linear program.
             weight += 0.25 if self._state.path.stock_count else 1.0

@@ -1,4 +1,8 @@
-"""Chooses among the search's proposals by their roll-outs."""
+"""Chooses among the search's proposals by their roll-outs.
+
+The first decision takes the earliest forecast that fits in the energy budget. It has no margin: a
+known bias belongs in the roll-out, where `plan` shows it.
+"""
 
 import math
 from dataclasses import dataclass
@@ -30,7 +34,7 @@ USUAL_ESTIMATE_RATIO = 1.25
 MAX_ESTIMATE_RATIO = 3.0
 """The cost model's usual and largest error. No candidate beats its time on ideal data by more."""
 MISS_RATIO = 2.0
-"""It outweighs every margin, so that a candidate that reaches the target always wins."""
+"""It outweighs the margin of a change, so that a candidate that reaches the target always wins."""
 MAX_MOVE_WORK = 30_000
 """No further move is rolled out after this many steps of moves, times the satellites."""
 
@@ -44,7 +48,7 @@ class Candidate:
     start_s: float
     """When the decision is due. The roll-out starts later if the lease must first return."""
     margin: float
-    """The log of the factor by which it must be sooner than the others."""
+    """In mid-run: the log of the factor by which a change must be sooner, so that none repeats."""
     pace: Pace
     """The measured delays that apply to it."""
     is_priced: bool = False
@@ -100,19 +104,7 @@ class Candidate:
             remaining_s = MISS_RATIO * max(horizon_s - self.start_s, 1e-9) / max(share, 1e-100)
         training_s = min(self.rollout.predict_training_end() - self.start_s, remaining_s)
         remaining_s += self.pace.predict_delay(self.is_in_orbit, training_s)
-        cost = math.log(remaining_s) + self.margin + self.overspending_cost
-        return cost + self.proposal.has_move * TUNING.time_tolerance * self.energy_doublings
-
-    @cached_property
-    def energy_doublings(self) -> float:
-        """How often the transfers double the energy of the rounds."""
-        return math.log2(1 + self.rollout.sum_transfer_energy() / max(self.training_wh, 1e-12))
-
-    def compute_break_even(self) -> float:
-        """Return the time before which training without this move makes it not worth its cost."""
-        gain = TUNING.min_move_gain
-        gain += self.proposal.path.rules.has_stock * TUNING.stock_tolerance * self.energy_doublings
-        return self.start_s + math.exp(gain) * (self.rollout.predict_training_end() - self.start_s)
+        return math.log(remaining_s) + self.margin + self.overspending_cost
 
 
 class Selection:
@@ -146,14 +138,10 @@ class Selection:
         if (best := self._find_best()) and best.proposal.has_move and best.overspending_cost:
             self._add_candidates([_restrict_move(best)], snapshot)
             self._price_candidates()
-        margin = TUNING.min_move_gain * (self._find_best() or self.best).proposal.has_move
         for is_in_orbit in True, False:
             required = (item for item in self.required if item.is_in_orbit == is_in_orbit)
             if self._has_work_left() and any(map(self._may_gain_from_data, required)):
-                for baseline in self._add_candidates(
-                    proposer.list_baselines(is_in_orbit), snapshot
-                ):
-                    baseline.margin += margin  # Its tiles need not be drawn, unlike planned ones.
+                self._add_candidates(proposer.list_baselines(is_in_orbit), snapshot)
                 self._price_candidates()
         self.best = self._find_best() or min(self.required, key=_get_estimate)
         self.ends_lease = may_return and self._is_ground_sooner()
@@ -221,10 +209,6 @@ class Selection:
 
     def _add_candidates(self, proposals: list[Proposal], snapshot: PlannerInput) -> list[Candidate]:
         last, candidates = self._state, []
-        has_moved = last.path.rules.has_stock or not np.array_equal(
-            snapshot.held_counts, self._planner.initial_counts
-        )
-        has_table_path = any(item.decision.path_rules.follows_table for item in proposals)
         for proposal in proposals:
             decision = replace(
                 proposal.decision,
@@ -236,18 +220,9 @@ class Selection:
             excluded_count = len(decision.path_rules.excluded)
             has_other_leader = excluded_count > len(last.path.rules.excluded)
             is_change = decision.action.is_in_orbit != last.decision.action.is_in_orbit
-            margin = TUNING.min_move_gain * (proposal.has_move and not has_moved)
-            margin += TUNING.min_lease_gain * (
-                decision.action.is_in_orbit and snapshot.leader is None
-            )
-            skips_table = has_table_path and not decision.path_rules.follows_table
             is_change |= last.path.rules.has_stock > decision.path_rules.has_stock
-            if (
-                has_other_leader
-                or skips_table
-                or (is_change and last.decision.search_s is not None)
-            ):
-                margin += TUNING.min_change_gain
+            is_change = has_other_leader or (is_change and last.decision.search_s is not None)
+            margin = TUNING.min_change_gain * is_change
             rollout = Rollout(self._planner, snapshot, state, self._max_step_count)
             pace = last.pace.blame_leader(excluded_count) if has_other_leader else last.pace
             candidates.append(Candidate(proposal, rollout, self._snapshot.time_s, margin, pace))
@@ -295,22 +270,14 @@ class Selection:
         return ratio * ideal_s < best.arrival_s - best.start_s
 
     def _price_candidates(self) -> None:
-        """Roll each candidate out until it has finished, or the best one has.
-
-        A move can be ruled out by a later roll-out, so those that it has ended get a second turn.
-        """
+        """Roll each candidate out until it has finished, or the best one has."""
         horizon_s = self._planner.scenario.training.horizon_s
-        for candidate in 2 * sorted(self.candidates, key=_get_priority):
+        for candidate in sorted(self.candidates, key=_get_priority):
             best, rollout = self._find_best(), candidate.rollout
             limit_s = math.exp(min(best.cost - candidate.margin, 700)) if best else math.inf
             if candidate.is_priced or not (rollout.steps or self._may_win(candidate, limit_s)):
                 continue
             end_s = candidate.start_s + limit_s
-            if best and best.proposal.has_move and candidate in self.required:
-                is_rival = (
-                    best.is_in_orbit == candidate.is_in_orbit and best.rollout.progresses[-1] >= 1
-                )
-                end_s = max(end_s, best.compute_break_even()) if is_rival else end_s
             rollout.advance(end_s)
             candidate.is_priced = rollout.is_complete and (
                 rollout.predict_training_end() <= end_s or end_s > horizon_s
@@ -330,22 +297,16 @@ class Selection:
         )
 
     def _find_best(self) -> Candidate | None:
-        """Return the priced candidate with the least cost. The first proposal wins a tie."""
-        priced = [item for item in self.candidates if item.is_priced]
-        return min(filter(self._has_gain, priced), key=lambda item: item.cost, default=None)
+        """Return the priced candidate with the least cost.
 
-    def _has_gain(self, candidate: Candidate) -> bool:
-        """Return False for a first move that speeds up no training under its aggregator."""
-        if not candidate.proposal.has_move or self._state.decision.search_s is not None:
-            return True
-        horizon_s = self._planner.scenario.training.horizon_s
-        return all(
-            item.overspending_cost
-            or candidate.arrival_s <= horizon_s < item.arrival_s
-            or _trains_faster(candidate, item)
-            for item in self.required
-            if item.is_priced and item.is_in_orbit == candidate.is_in_orbit
-        )
+        Of two that meet the same pass, the one wins that moves less or keeps the aggregator.
+        """
+
+        def get_rank(item: Candidate) -> tuple[float, float, bool]:
+            is_change = item.is_in_orbit == (self._snapshot.leader is None)
+            return item.cost, item.rollout.sum_transfer_energy(), is_change
+
+        return min((item for item in self.candidates if item.is_priced), key=get_rank, default=None)
 
 
 @lru_cache(maxsize=1)
@@ -375,20 +336,6 @@ def _restrict_move(candidate: Candidate) -> Proposal:
     reserved_wh = candidate.lease_energy.compute_min_budget(training_wh) - training_wh
     decision = replace(decision, outcome=outcome, reserved_wh=reserved_wh)
     return candidate.proposal._replace(decision=decision)
-
-
-def _trains_faster(move: Candidate, required: Candidate) -> bool:
-    """Return whether move gains its margin without luck at a ground pass or in an extrapolation."""
-    rollout, unmoved = move.rollout, required.rollout
-    ratio = math.exp(TUNING.min_move_gain)
-    if rollout.progresses[-1] < 1:
-        if rollout.error or rollout.end_s >= rollout.planner.scenario.training.horizon_s:
-            return True  # Its cost extrapolates nothing.
-        if move.proposal.path.stock_count:
-            return True  # It may train little while it grows.
-        end_s = min(rollout.end_s, unmoved.end_s)
-        return rollout.measure_pace(end_s) > ratio * unmoved.measure_pace(end_s)
-    return move.compute_break_even() <= unmoved.predict_training_end()
 
 
 def _get_estimate(candidate: Candidate) -> float:

@@ -95,7 +95,7 @@ def take_stride(
         duties = (spare_wh / (count * epoch_wh + 1e-30)).clip(1 / count, 1)
         spent_wh += duties * count * epoch_wh
         draft = _scale_samples(planner, snapshot, state, draft, duties)
-        state.record_round(draft, snapshot, planner.scenario.training.target_accuracy, int(count))
+        state.record_round(draft, snapshot, planner.scenario.training, int(count))
         costs = planner.strategy.list_stage_costs(state)
         record_stage_rounds(snapshot, state, draft, costs, int(count))
         state.busy_until_s = end_s

@@ -8,17 +8,12 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
 
     time_tolerance: float = 0.01
     """Share of the mission time that halving the job's energy is worth."""
-    stock_tolerance: float = 0.2
-    """The same for a stock over no move. Heavy traffic gains less than its roll-out predicts."""
     move_tolerance: float = 0.012
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
-    """Share of the time that a job's first move must save, and ideal data for a later one."""
-    min_lease_gain: float = 0.05
-    """Share of the time that a lease must save, since the ground commits every round at once.
-
-    It must not exceed min_move_gain, or a move on the ground could displace a sooner lease.
-    """
+    """Share of the time that the cost model, or ideal data, must save for a move to be proposed."""
+    min_stock_gain: float = 0.2
+    """The same for a stock, by the path search. A stock multiplies a job's energy by up to 3."""
     min_change_gain: float = 0.1
     """Share of the remaining time that another aggregator or leader must save in mid-run."""
     local_step_tolerance: float = 0.2

@@ -15,6 +15,7 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.prediction.builtin import BuiltinPredictor
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
 from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 STREAK_LENGTH = 3
 """Consecutive model versions that must reach the target."""
@@ -75,14 +76,14 @@ def record_progress(state: ProgressState, predicted_rounds: float) -> ProgressSt
 
 
 def limit_progress(
-    progress: float, missed: FloatArray, is_absent: BoolArray, target_accuracy: float
+    progress: float, missed: FloatArray, is_absent: BoolArray, training: TrainingSettings
 ) -> tuple[float, FloatArray]:
     """Return the part of progress that counts, and the progress since each class last trained.
 
-    A model goes only so far without classes that its target needs.
+    A model goes only so far without classes that its target needs. A recall target needs all.
     """
-    missed = missed * is_absent
-    if is_absent.any() and (1 - is_absent.mean()) * MAX_RECALL < target_accuracy:
+    missed, max_accuracy = missed * is_absent, (1 - is_absent.mean()) * MAX_RECALL
+    if is_absent.any() and (training.has_recall_target or max_accuracy < training.planned_accuracy):
         progress = min(progress, max(MAX_MISSED_PROGRESS - missed.max(), progress / 1e4))
     return progress, missed + progress * is_absent
 
