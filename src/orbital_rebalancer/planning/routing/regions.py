@@ -66,7 +66,7 @@ def select_region(
     gains_s *= (predecessors.T >= 0) & (state.free_tile_counts > 0)[:, None]
     if (urgencies_s := gains_s.sum(1)).max() <= 0:
         return np.zeros(0, np.int64)
-    distances_s = dijkstra(graph, directed=False, indices=int(urgencies_s.argmax()))
+    distances_s = dijkstra(graph, directed=False, indices=[urgencies_s.argmax()], min_only=True)
     receivers = np.lexsort((-urgencies_s, distances_s))
     receivers = receivers[urgencies_s[receivers] > 0][:max_count]
     # A satellite ranks like the first of the receivers whose paths include it.
