@@ -3,11 +3,12 @@
 import copy
 import hashlib
 from dataclasses import dataclass
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from orbital_rebalancer.checker import run_files
+from orbital_rebalancer.checker import run_files, windows
 from orbital_rebalancer.checker.check import check_history
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Fact, Inventories
@@ -94,7 +95,8 @@ class Recording:
             entries.append((index, term, encode(record)))
         return entries
 
-    def check(self, entries=None):
+    def check(self, entries=None, window_row_count=500):
+        """The default gives each window a few epochs, so that violations span several windows."""
         entries = self.build_entries() if entries is None else entries
         hashes = {
             digest.hex(): hashlib.sha256(entries[index][2]).hexdigest()
@@ -111,7 +113,8 @@ class Recording:
             for events in self.files
         ]
         arguments = (self.terms, files, self.world, self.contacts, self.stores)
-        return check_history(self.scenario, entries, *arguments, self.tensor_files)
+        with mock.patch.object(windows, "WINDOW_ROW_COUNT", window_row_count):
+            return check_history(self.scenario, entries, *arguments, self.tensor_files)
 
     def find_event(self, event_type, predicate=lambda event: True):
         """Return the index and value of the first match."""

@@ -19,6 +19,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 GROUP_COUNT = 16
 OUTAGE_PREFIX = "outage-"
+_CUT = "crosses a failed contact"
 
 
 def _mix_bits(keys: ArrayLike, values: ArrayLike) -> NDArray[np.uint64]:
@@ -80,24 +81,26 @@ class BurstCheck:
         return bool(self.find_cut_links(*_tabulate_parcels([parcel]))[0])
 
     def check_run(self, history: History, bundles: BundleCheck, contacts: RecordArray) -> None:
+        """Check the recorded outages and the parcels."""
         self._check_recorded_outages(history)
         if self._settings.has_link_bursts:
-            self._check_links(history.sent, bundles.received_parcels)
+            is_cut = self.find_cut_links(*_tabulate_parcels(bundles.received_parcels))
+            self._report_parcels("traffic-across-fault", bundles.received_parcels, is_cut, _CUT)
         if self._settings.satellite_outage_share:
-            self._check_senders(history)
             self._check_parcel_ends(bundles.parcels, contacts, is_sender=True)
             self._check_parcel_ends(bundles.received_parcels, contacts, is_sender=False)
 
-    def _check_links(self, sent: RecordArray, received: Sequence[ParcelSent]) -> None:
-        code, phrase = "traffic-across-fault", "crosses a failed contact"
-        is_cut = self.find_cut_links(sent["source"], sent["target"], sent["start_s"], sent["end_s"])
-        report_rows(self._findings, code, sent, is_cut, phrase)
-        is_cut = self.find_cut_links(*_tabulate_parcels(received))
-        self._report_parcels(code, received, is_cut, phrase)
+    def check_window(self, sent: RecordArray, trainings: RecordArray) -> None:
+        """Check SENT and TRAINED rows."""
+        if self._settings.has_link_bursts:
+            columns = (sent[name] for name in ("source", "target", "start_s", "end_s"))
+            is_cut = self.find_cut_links(*columns)
+            report_rows(self._findings, "traffic-across-fault", sent, is_cut, _CUT)
+        if self._settings.satellite_outage_share:
+            self._check_senders(sent, trainings)
 
-    def _check_senders(self, history: History) -> None:
-        sent, trainings, code = history.sent, history.trainings, "action-during-outage"
-        is_down = self.find_down_nodes(sent["source"], sent["end_s"])
+    def _check_senders(self, sent: RecordArray, trainings: RecordArray) -> None:
+        code, is_down = "action-during-outage", self.find_down_nodes(sent["source"], sent["end_s"])
         report_rows(self._findings, code, sent, is_down, "leaves a satellite that is down")
         for row in trainings[self.find_down_nodes(trainings["satellite"], trainings["end_s"])]:
             message = f"epoch {row['epoch']}: satellite {row['satellite']} trains while it is down"

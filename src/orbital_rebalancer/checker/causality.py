@@ -14,18 +14,14 @@ from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 class CausalityCheck:
     """Arrival times are early by TIME_TOLERANCE_S. Format version 1 charged no light time."""
 
-    def __init__(
-        self, log: LogReplay, traffic: Traffic, contacts: RecordArray, routes: RouteCheck
-    ) -> None:
+    def __init__(self, log: LogReplay, traffic: Traffic, routes: RouteCheck) -> None:
         self._log, self._traffic, self._routes = log, traffic, routes
         self._hops = hops = traffic.hops
-        self._plans = [logged.plan for logged in log.plans.values()]
+        self._plans = traffic.plans
         has_light = np.array([plan.format_version > 1 for plan in self._plans], bool)
-        is_known = (hops["contact"] >= 0) & (hops["contact"] < len(contacts))
-        rows = np.where(is_known, hops["contact"], -1)
-        self.light_s = np.append(contacts["light_s"], 0.0)[rows] * has_light[traffic.hop_plans]
-        self.light_s -= TIME_TOLERANCE_S
-        self._chunk_s = hops["bits"] / CHUNK_COUNT / np.append(contacts["rate_bps"], np.inf)[rows]
+        self.light_s = traffic.contacts["light_s"] * has_light[traffic.hop_plans] - TIME_TOLERANCE_S
+        rates_bps = traffic.contacts["rate_bps"]
+        self._chunk_s = hops["bits"] / CHUNK_COUNT / np.where(rates_bps > 0, rates_bps, np.inf)
         self._first_chunks_s = hops["start_s"] + self._chunk_s + self.light_s
         self._arrivals_s = hops["end_s"] + self.light_s
         self._is_stripe = (hops["kind"] == HopKind.MODEL) & (hops["transfer"] >= 0)

@@ -1,5 +1,8 @@
 """The loads that the log charges, whether or not a satellite has debited them."""
 
+from collections import defaultdict
+from collections.abc import Iterator
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
@@ -16,13 +19,15 @@ def list_bundle_charges(log: LogReplay) -> FloatArray:
     return np.reshape([load for rows in loads.values() for load in rows], (-1, 4))
 
 
-def list_plan_charges(log: LogReplay, world: WorldRecord) -> FloatArray:
-    """Return the same rows for the plans of all forks, without what the log has as refused."""
-    admissions = np.zeros((len(log.plans), len(log.genesis.node_names)), np.int8)
+def iterate_plan_charges(log: LogReplay, world: WorldRecord) -> Iterator[FloatArray]:
+    """Yield the same rows for each plan of all forks, without what the log has as refused."""
+    refusals: dict[tuple[int, int], dict[int, int]] = defaultdict(dict)
     for epoch, attempt, satellite, admission in log.refusals:
-        admissions[log.plans[epoch, attempt].plan_index, satellite] = admission
-    tables = [np.empty((0, 4))]
-    for plan, plan_index, _ in log.plans.values():
+        refusals[epoch, attempt][satellite] = admission
+    for key, (plan, _, _) in log.plans.items():
+        admissions, tables = np.zeros(len(log.genesis.node_names), np.int8), []
+        for satellite, admission in refusals.get(key, {}).items():
+            admissions[satellite] = admission
         hops, training = plan.schedule.hops, plan.schedule.training
         hop_limits = np.where(hops["kind"] == HopKind.TILES, Admission.ALL, Admission.RELAY_ONLY)
         for rows, column, powers_w, limits in (
@@ -31,8 +36,8 @@ def list_plan_charges(log: LogReplay, world: WorldRecord) -> FloatArray:
             (training, "satellite", world.compute_w, Admission.NO_TRANSFERS),
             (plan.schedule.build_step_rows(), "satellite", world.compute_w, Admission.RELAY_ONLY),
         ):
-            is_admitted = admissions[plan_index, rows[column]] <= limits
+            is_admitted = admissions[rows[column]] <= limits
             rows = rows[is_admitted & (rows[column] < log.satellite_count)]
             columns = rows[column], rows["start_s"], rows["end_s"], powers_w[rows[column]]
             tables.append(np.column_stack(columns))
-    return np.concatenate(tables)
+        yield np.concatenate(tables)

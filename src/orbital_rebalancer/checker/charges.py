@@ -20,19 +20,10 @@ def compute_nominal_ratio(scenario: Scenario, log: LogReplay) -> float:
     return scenario.training.model_bytes / (4 * log.genesis.parameter_count)
 
 
-def check_charges(
-    scenario: Scenario, log: LogReplay, traffic: Traffic, contacts: RecordArray, findings: Findings
-) -> None:
-    """Check the bits of every planned Sent event, and the deadline of every plan."""
-    nominal_ratio = compute_nominal_ratio(scenario, log)
-    _check_stream_sizes(scenario.training.model_bytes, nominal_ratio, log, traffic, findings)
-    _check_ground_times(scenario, nominal_ratio, log, contacts, findings)
-
-
-def _count_broadcast_bytes(log: LogReplay) -> IntArray:
+def _count_broadcast_bytes(log: LogReplay, traffic: Traffic) -> IntArray:
     """Return, per hop, the real size of the broadcast or stripe that it carries."""
     counts = [np.empty(0, np.int64)]
-    for plan, _, _ in log.plans.values():
+    for plan in traffic.plans:
         hops, spec = plan.schedule.hops, log.epochs[plan.epoch - 1].spec
         byte_count = spec.broadcast_byte_count if spec else 0
         bounds = np.array(plan.schedule.stripe_bounds, np.int64) * byte_count // CHUNK_COUNT
@@ -42,12 +33,14 @@ def _count_broadcast_bytes(log: LogReplay) -> IntArray:
     return np.concatenate(counts)
 
 
-def _check_stream_sizes(
-    model_bytes: float, nominal_ratio: float, log: LogReplay, traffic: Traffic, findings: Findings
+def check_stream_sizes(
+    scenario: Scenario, log: LogReplay, traffic: Traffic, findings: Findings
 ) -> None:
+    """Check the bits of every planned Sent event."""
+    model_bytes, nominal_ratio = scenario.training.model_bytes, compute_nominal_ratio(scenario, log)
     streams = traffic.streams[traffic.hops["kind"][traffic.streams["hop"]] != HopKind.TILES]
     hops, first_rows = traffic.hops[streams["hop"]], traffic.sent[streams["first_row"]]
-    versions = np.array([logged.plan.format_version for logged in log.plans.values()])
+    versions = np.array([plan.format_version for plan in traffic.plans])
     is_version_1: BoolArray = versions[traffic.hop_plans[streams["hop"]]] == 1
     control_byte_counts = streams["byte_count"] - streams["tensor_byte_count"]
     charged_counts = control_byte_counts - MAX_PIECE_HEADER_BYTES * (streams["message_count"] - 1)
@@ -64,21 +57,18 @@ def _check_stream_sizes(
     report_rows(findings, "wrong-nominal-size", first_rows, is_wrong, phrase)
 
     # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
-    is_wrong = streams["tensor_byte_count"] != _count_broadcast_bytes(log)[streams["hop"]]
+    is_wrong = streams["tensor_byte_count"] != _count_broadcast_bytes(log, traffic)[streams["hop"]]
     is_wrong &= is_delivered & ~is_version_1 & (hops["kind"] != HopKind.REDUCE)
     is_wrong |= control_byte_counts <= 0
     phrase = "begins a hop whose bytes do not fit its tensor"
     report_rows(findings, "implausible-byte-count", first_rows, is_wrong, phrase)
 
 
-def _check_ground_times(
-    scenario: Scenario,
-    nominal_ratio: float,
-    log: LogReplay,
-    contacts: RecordArray,
-    findings: Findings,
+def check_ground_times(
+    scenario: Scenario, log: LogReplay, contacts: RecordArray, findings: Findings
 ) -> None:
     """After the last sum has arrived, a round's plan leaves time for the step and the commit."""
+    nominal_ratio = compute_nominal_ratio(scenario, log)
     light_s, ground = np.append(contacts["light_s"], 0.0), scenario.ground
     for plan, _, _ in log.plans.values():
         hops, spec = plan.schedule.hops, log.epochs[plan.epoch - 1].spec

@@ -10,6 +10,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.spool import Spool
 from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.charged_loads import list_bundle_charges
@@ -72,13 +73,13 @@ def check_history(
     history_files has each host's files in the order of their starts. stores maps a satellite to
     its files by name.
     """
-    findings = Findings()
-    log = replay_log(entries, terms, scenario.training, tensor_files.get, findings)
+    findings, spool = Findings(), Spool()
+    log = replay_log(entries, terms, scenario.training, tensor_files.get, spool, findings)
     if log is None:
         findings.add_violation("log-malformed", "the log has no Genesis entry")
         return findings.build_result(0)
     ownership = Ownership(log, findings)
-    history = History(map(build_memory_file, history_files), log.satellite_count, findings)
+    history = History(map(build_memory_file, history_files), log.satellite_count, spool, findings)
     inventory = Inventory(FORMAT_VERSION, {})
     for satellite, files in stores.items():
         inventory.stores[satellite], inventory.evidence[satellite] = verify_store(
@@ -89,8 +90,8 @@ def check_history(
             ownership.owned[satellite],
             has_references=has_tile_references(log.genesis),
         )
-    replay = Replay(scenario, world, contacts, log, ownership, history, findings)
-    replay.check_all(terms, inventory, [], max_worker_count=1)
+    replay = Replay(scenario, world, contacts, log, ownership, history, spool, 1, findings)
+    replay.check_all(terms, inventory, [])
     return findings.build_result(history.event_count)
 
 
@@ -129,7 +130,8 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
             check_observed_entries(observed_path, iter(()), findings)
         findings.unverified["final-store-incomplete"] += 1  # only a Genesis says who owns what
         return findings.build_result(0)
-    world, contacts = run_files.read_world(directory), run_files.read_contacts(directory)
+    world, spool = run_files.read_world(directory), Spool()
+    contacts = run_files.read_contacts(directory)
 
     def report_damage(index: int) -> None:
         findings.add_violation("log-malformed", f"log entry {index} does not match its checksum")
@@ -137,7 +139,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory, report_damage) as (entries, terms):
             read_file = partial(run_files.read_tensor_file, directory)
-            log = replay_log(entries, terms, scenario.training, read_file, findings)
+            log = replay_log(entries, terms, scenario.training, read_file, spool, findings)
         if log is None:
             findings.add_violation("log-malformed", "the log has no Genesis entry")
             return findings.build_result(0)
@@ -145,7 +147,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         if cause := describe_rollback(position, collect_file_evidence(directory)):
             findings.add_violation("appended-entry-lost", cause)
         ownership = Ownership(log, findings)
-        history = History(history_files, log.satellite_count, findings)
+        history = History(history_files, log.satellite_count, spool, findings)
     if observed_path is not None:
         # A standby on another host may have gone on after host 0 saved its copy of the log.
         has_standbys = bool(scenario.cluster.etcd_endpoints and scenario.cluster.standby_count)
@@ -165,12 +167,14 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         has_tile_references(genesis),
         ownership.owned,
     ) as await_inventory:
-        replay = Replay(scenario, world, contacts, log, ownership, history, findings)
+        worker_count = history.event_count // EVENTS_PER_WORKER
+        replay = Replay(
+            scenario, world, contacts, log, ownership, history, spool, worker_count, findings
+        )
         inventory = read_inventories(directory, log.last_plan)
         recoveries = inventory.list_recoveries()
         inventory.merge_inventory(await_inventory())
-    worker_count = history.event_count // EVENTS_PER_WORKER
-    debits = replay.check_all(terms, inventory, recoveries, worker_count)
+    debits = replay.check_all(terms, inventory, recoveries)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:

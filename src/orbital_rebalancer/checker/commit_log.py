@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.spool import Spool
 from orbital_rebalancer.checker.chain import (
     TIME_TOLERANCE_S,
     ChainState,
@@ -475,6 +476,7 @@ def replay_log(
     terms: Sequence[Term],
     settings: TrainingSettings,
     read_tensor_file: FileReader,
+    spool: Spool,
     findings: Findings,
 ) -> LogReplay | None:
     """Stream entries. Return None if they do not start with a Genesis."""
@@ -485,7 +487,8 @@ def replay_log(
         findings.add_violation("election-mismatch", "the log's terms are not 1, 2, ... in order")
     for expected_index, (index, term, payload) in enumerate(entries):
         try:
-            record = decode_log_record(payload)
+            record = spool.store_fields(decode_log_record(payload))
+            spool.count_read(len(payload))
         except msgspec.DecodeError as error:
             findings.add_violation("log-malformed", f"log entry {index}: {error}")
             break

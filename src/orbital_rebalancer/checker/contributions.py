@@ -18,9 +18,10 @@ Samples = dict[tuple[int, int, int], int]
 """The index of the Trained event behind each (satellite, sample_count, checksum)."""
 
 
-def select_logged_trainings(log: LogReplay, history: History, findings: Findings) -> RecordArray:
+def select_logged_trainings(
+    log: LogReplay, history: History, trainings: RecordArray, findings: Findings
+) -> RecordArray:
     """Return the TRAINED rows of the epochs that have a plan, and report the others."""
-    trainings = history.trainings
     is_logged = (trainings["epoch"] >= 1) & (trainings["epoch"] <= len(log.epochs))
     for event in map(history.read_event, trainings["index"][~is_logged].tolist()):
         findings.add_violation("unlogged-plan", f"the log has no plan for {event}")
@@ -30,49 +31,51 @@ def select_logged_trainings(log: LogReplay, history: History, findings: Findings
 def check_contributions(
     log: LogReplay,
     history: History,
+    epochs: list[Epoch],
     trainings: RecordArray,
     tiles_per_s: FloatArray,
     rates: RecordedRates,
     min_participation: float,
     findings: Findings,
 ) -> None:
-    """Check the TRAINED rows of logged epochs, and every round's contributors."""
-    _check_base_models(log, trainings, findings)
-    _check_speeds(log, trainings, tiles_per_s, rates, findings)
+    """Check the TRAINED rows of the consecutive epochs, and every round's contributors."""
+    if not epochs:
+        return
+    _check_base_models(epochs, trainings, findings)
+    _check_speeds(epochs, trainings, tiles_per_s, rates, findings)
     order = trainings["epoch"].argsort(kind="stable")
-    bounds = np.bincount(trainings["epoch"], minlength=len(log.epochs) + 1).cumsum()
-    for epoch, (first, stop) in zip(log.epochs, pairwise(bounds), strict=True):
+    bounds = trainings["epoch"][order].searchsorted(epochs[0].number + np.arange(len(epochs) + 1))
+    for epoch, (first, stop) in zip(epochs, pairwise(bounds), strict=True):
         if epoch.round is not None:
             rows = trainings.take(order[first:stop])
             keys = rows[["satellite", "sample_count", "checksum"]].tolist()
             samples = dict(zip(keys, rows["index"].tolist(), strict=True))
             _check_participation(epoch, epoch.round, min_participation, findings)
             _check_samples(log, epoch, epoch.round, samples, history, findings)
-    findings.counts["round_count"] = log.head.round_count
 
 
-def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Findings) -> None:
-    epoch_indices = trainings["epoch"] - 1
+def _check_base_models(epochs: list[Epoch], trainings: RecordArray, findings: Findings) -> None:
+    epoch_indices = trainings["epoch"] - epochs[0].number
     hashes = np.array(
-        [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in log.epochs], np.uint64
+        [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in epochs], np.uint64
     )
-    versions = np.array([epoch.base.round_count for epoch in log.epochs], np.int64)
+    versions = np.array([epoch.base.round_count for epoch in epochs], np.int64)
     # A plan of format 1 or 2 that a later release executed did not name that broadcast.
     has_hash = [
         epoch.plans[0].format_version >= 3
         or epoch.plans[0].format_version
         == (epoch.commit.format_version if epoch.commit else FORMAT_VERSION)
-        for epoch in log.epochs
+        for epoch in epochs
     ]
     is_wrong = trainings["model_hash"] != hashes[epoch_indices]
     is_wrong &= np.array(has_hash, bool)[epoch_indices]
     for row in trainings[is_wrong | (trainings["model_version"] != versions[epoch_indices])]:
-        epoch = log.epochs[row["epoch"] - 1]
+        epoch = epochs[row["epoch"] - epochs[0].number]
         findings.add_violation(
             "wrong-base-model",
             f"epoch {epoch.number}: satellite {row['satellite']} trained from version "
             f"{row['model_version']} with hash {row['model_hash']}, not from the committed version "
-            f"{epoch.base.round_count} with hash {hashes[epoch.number - 1]}",
+            f"{epoch.base.round_count} with hash {hashes[epoch.number - epochs[0].number]}",
         )
 
 
@@ -85,7 +88,7 @@ def _get_costs(spec: RoundSpec | None) -> tuple[float, float]:
 
 
 def _check_speeds(
-    log: LogReplay,
+    epochs: list[Epoch],
     trainings: RecordArray,
     tiles_per_s: FloatArray,
     rates: RecordedRates,
@@ -94,9 +97,9 @@ def _check_speeds(
     columns = (trainings[name] for name in ("satellite", "satellite", "start_s", "end_s"))
     durations_s = rates.compute_nominal_durations("slow_processor", *columns)
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
-    specs = [epoch.spec for epoch in log.epochs]
+    specs = [epoch.spec for epoch in epochs]
     costs = np.reshape([_get_costs(spec) for spec in specs], (-1, 2))
-    fixed_costs, sample_costs = costs[trainings["epoch"] - 1].T
+    fixed_costs, sample_costs = costs[trainings["epoch"] - epochs[0].number].T
     is_too_fast = fixed_costs + sample_costs * trainings["sample_count"] > max_counts
     for row, duration_s in zip(trainings[is_too_fast], durations_s[is_too_fast], strict=True):
         findings.add_violation(

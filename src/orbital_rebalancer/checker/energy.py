@@ -7,29 +7,43 @@ from itertools import chain
 from typing import NamedTuple, cast
 
 import numpy as np
+from numpy.lib.recfunctions import unstructured_to_structured
+from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.spool import ALL_KEYS, Spool, SpooledTable
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
-from orbital_rebalancer.checker.charged_loads import list_bundle_charges, list_plan_charges
+from orbital_rebalancer.checker.charged_loads import iterate_plan_charges, list_bundle_charges
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.ownership import Handoff
 from orbital_rebalancer.checker.replicated_debits import build_unrecorded_loads
-from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.traffic import find_plans
 from orbital_rebalancer.checker.true_rates import RecordedRates, compute_factors, list_bounds_s
-from orbital_rebalancer.records.arrays import LOAD, HopKind
+from orbital_rebalancer.checker.workers import split_satellites
+from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 
 ENERGY_TOLERANCE_WH = 1e-6
 POWER_TOLERANCE_W = 1e-6
-_NOT_DEBITED = len(Admission)
+NOT_DEBITED = len(Admission)
+_LOGGED_LEVEL = np.dtype([("level_wh", "d"), ("min_level_wh", "d")])
 
 _Violation = tuple[str, float, str]
 """(code, time_s, what the satellite does)"""
+
+
+class Activity(NamedTuple):
+    """What one satellite did under the plans."""
+
+    radio_loads: RecordArray
+    computations: RecordArray
+    transmissions: RecordArray
+    """LOAD, INTERVAL and TRANSMISSION rows."""
 
 
 class DebitSummary(NamedTuple):
@@ -87,6 +101,51 @@ def _check_claims(claims: FloatArray, actual_wh: FloatArray) -> Iterator[_Violat
         yield "energy-refunded", claims[index, 0], phrase
 
 
+def _check_shutdowns(
+    intervals_s: FloatArray, times_s: FloatArray, shed_wh: FloatArray
+) -> Iterator[_Violation]:
+    """None of intervals_s may overlap a time in which shed_wh grows.
+
+    A planned reception may: nothing records whether the radio was on.
+    """
+    if not shed_wh[-1]:
+        return
+    missing_wh = np.diff(np.interp(intervals_s, times_s, shed_wh))[:, 0]
+    for index in np.flatnonzero(missing_wh > ENERGY_TOLERANCE_WH)[:1]:
+        phrase = f"acts although its true income leaves it {missing_wh[index]:g} Wh short"
+        yield "below-reserve", intervals_s[index, 1], phrase
+
+
+def build_admissions(
+    log: LogReplay, history: History, plan_epochs: IntArray, findings: Findings
+) -> NDArray[np.int8]:
+    """Return, per plan and satellite, the Admission of its debit or NOT_DEBITED."""
+    admissions = np.full((len(log.plans), log.satellite_count), NOT_DEBITED, np.int8)
+    for debits in history.debits.iterate_chunks():
+        plans = find_plans(plan_epochs, debits["epoch"], debits["attempt"])
+        for debit in map(history.read_event, debits["index"][plans < 0].tolist()):
+            findings.add_violation("unlogged-plan", f"the log has no plan for {debit}")
+        cells = plans[plans >= 0], debits["satellite"][plans >= 0]
+        np.minimum.at(admissions, cells, debits["admission"][plans >= 0].astype(np.int8))
+    findings.counts["debit_count"] = history.debits.row_count
+    return admissions
+
+
+def _tabulate_loads(spool: Spool, parts: Iterable[FloatArray]) -> SpooledTable:
+    """Return a table by satellite of (satellite, start_s, end_s, power_w) rows."""
+    table = SpooledTable(spool, LOAD)
+    for rows in parts:
+        loads = unstructured_to_structured(rows, LOAD)
+        table.append_rows(loads, loads["satellite"])
+        spool.count_read(rows.nbytes)
+    table.flush_rows()
+    return table
+
+
+def _stack_loads(loads: RecordArray) -> FloatArray:
+    return np.column_stack((loads["start_s"], loads["end_s"], loads["power_w"]))
+
+
 class EnergyCheck:
     """Each load counts once per plan, however many terms executed that plan."""
 
@@ -95,32 +154,27 @@ class EnergyCheck:
         world: WorldRecord,
         log: LogReplay,
         history: History,
-        traffic: Traffic,
+        admissions: NDArray[np.int8],
         bundles: BundleCheck,
         rates: RecordedRates,
-        findings: Findings,
+        spool: Spool,
     ) -> None:
         self._world, self._rates = world, rates
         self._log = log
         self._history = history
-        self._traffic = traffic
+        self._admissions, self._spool = admissions, spool
         # After the first Lease, the levels in the log are only estimates.
         commits = [epoch.commit for epoch in log.epochs[: log.ground_epoch_count] if epoch.commit]
         self._logged_times_s = np.array([0.0, *(commit.time_s for commit in commits)])
-        self._logged_wh = np.array([log.genesis.levels_wh, *(c.levels_wh for c in commits)])
-        self._logged_min_wh = np.reshape(
-            [commit.min_levels_wh for commit in commits], (-1, log.satellite_count)
-        )
-        debits = history.debits
-        plans = traffic.find_plans(debits["epoch"], debits["attempt"])
-        for debit in map(history.read_event, debits["index"][plans < 0].tolist()):
-            findings.add_violation("unlogged-plan", f"the log has no plan for {debit}")
-        is_logged = plans >= 0
-        self.admissions = np.full((len(log.plans), log.satellite_count), _NOT_DEBITED)
-        cells = (plans[is_logged], debits["satellite"][is_logged])
-        np.minimum.at(self.admissions, cells, debits["admission"][is_logged])
-        findings.counts["debit_count"] = len(debits)
-        self._end_s = traffic.hops["end_s"].max(initial=log.time_s)
+        self._logged_levels = SpooledTable(spool, _LOGGED_LEVEL)
+        for commit in commits:
+            levels = np.column_stack((commit.levels_wh, commit.min_levels_wh)).view(_LOGGED_LEVEL)
+            self._logged_levels.append_rows(levels[:, 0], np.arange(log.satellite_count))
+        self._logged_levels.flush_rows()
+        self._end_s = log.time_s
+        for plan, _, _ in log.plans.values():
+            self._end_s = plan.schedule.hops["end_s"].max(initial=self._end_s)
+            spool.count_read(plan.schedule.hops.nbytes)
         sunlight = world.sunlight
         gains_w = (world.sunlit_income_w - world.eclipse_income_w)[sunlight["satellite"]]
         sunlit_rows = np.column_stack((sunlight["start_s"], sunlight["end_s"], -gains_w))
@@ -138,101 +192,19 @@ class EnergyCheck:
 
     def drop_lost_steps(self, steps: RecordArray, findings: Findings) -> RecordArray:
         """The log implies a leader's step even if the debit for it was lost with a host."""
-        plans = self._traffic.find_plans(steps["epoch"], 0)
-        is_lost = self.admissions[plans, steps["satellite"]] == _NOT_DEBITED
+        plans = [self._log.plans[epoch, 0].plan_index for epoch in steps["epoch"].tolist()]
+        is_lost = self._admissions[plans, steps["satellite"]] == NOT_DEBITED
         rows = steps[is_lost][["satellite", "epoch"]].tolist()
         is_lost[is_lost.nonzero()] = [self._history.has_gap(*row) for row in rows]
         findings.unverified["uncharged-energy"] += int(is_lost.sum())
         kept_steps: RecordArray = steps[~is_lost]
         return kept_steps
 
-    def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
-        """Return each satellite's actions as (start_s, end_s, power_w, is_computation) rows."""
-        world, traffic, hops = self._world, self._traffic, self._traffic.hops
-
-        def select_rows(nodes: RecordArray) -> IntArray:
-            return np.flatnonzero((nodes >= satellites.start) & (nodes < satellites.stop))
-
-        sent, received = select_rows(hops["source"]), select_rows(hops["target"])
-        uses_radio = traffic.is_used & ~traffic.is_loopback
-        sent, received = sent[uses_radio[sent]], received[uses_radio[received]]
-        trainings = trainings.take(select_rows(trainings["satellite"]))
-        # A receiver that is down or refused the hop has its radio off.
-        admissions = self.admissions[traffic.hop_plans[received], hops["target"][received]]
-        is_tiles = hops["kind"][received] == HopKind.TILES
-        received = received[np.where(is_tiles, admissions == 0, admissions != _NOT_DEBITED)]
-        actors = (hops["source"][sent], hops["target"][received], trainings["satellite"])
-        ratings_w = (world.transmit_w, world.receive_w, world.compute_w)
-        powers_w = [rating[rows] for rating, rows in zip(ratings_w, actors, strict=True)]
-        used = np.concatenate((sent, received))
-        starts_s = np.concatenate((traffic.used_start_s[used], trainings["start_s"]))
-        ends_s = np.concatenate((traffic.used_end_s[used], trainings["end_s"]))
-        is_computation = np.repeat([0, 0, 1], list(map(len, actors)))
-        rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w), is_computation))
-        return _group_rows(np.concatenate(actors) - satellites.start, rows, len(satellites))
-
-    def check_receivers(self, handoffs: list[Handoff], findings: Findings) -> None:
-        """A satellite that forwarded or took over tiles had admitted them."""
-        traffic, hops, count = self._traffic, self._traffic.hops, self._log.satellite_count
-        senders = np.flatnonzero(traffic.is_used & (hops["kind"] == HopKind.TILES))
-        senders = senders[hops["source"][senders] < count]
-        is_active = np.zeros_like(self.admissions, bool)
-        is_active[traffic.hop_plans[senders], hops["source"][senders]] = True
-        for epoch, target in {(handoff.plan_epoch, handoff.target) for handoff in handoffs}:
-            is_active[self._log.plans[epoch, 0].plan_index, target] = True
-        for plan_index, satellite in np.argwhere(is_active & (self.admissions != 0)).tolist():
-            epoch = int(traffic.plan_epochs[plan_index])
-            message = f"epoch {epoch}: satellite {satellite} moved tiles without a debit for them"
-            is_in_gap = self._history.has_gap(satellite, epoch)
-            findings.add_missing_evidence("uncharged-energy", message, is_in_gap)
-
-    def check_totals(self, findings: Findings) -> None:
-        """Each commit states at least the energy of the planned actions that were admitted.
-
-        Only a commit without reports may omit the amendments that its chain lacks.
-        """
-        world, traffic, hops = self._world, self._traffic, self._traffic.hops
-        totals_j = np.zeros((len(self._log.plans), 2))  # per plan: others, and TILES hops
-        for end, powers_w in ("source", world.transmit_w), ("target", world.receive_w):
-            indices = np.flatnonzero(hops[end] < self._log.satellite_count)
-            plans, nodes = traffic.hop_plans[indices], hops[end][indices]
-            admissions, is_tiles = (
-                self.admissions[plans, nodes],
-                hops["kind"][indices] == HopKind.TILES,
-            )
-            energies_j = (hops["end_s"] - hops["start_s"])[indices] * powers_w[nodes]
-            energies_j *= np.where(is_tiles, admissions == 0, admissions != _NOT_DEBITED)
-            cells = 2 * plans + is_tiles
-            totals_j += np.bincount(cells, energies_j, totals_j.size).reshape(-1, 2)
-        for plan, plan_index, _ in self._log.plans.values():
-            rows = plan.schedule.training
-            rows = rows[self.admissions[plan_index, rows["satellite"]] < Admission.RELAY_ONLY]
-            durations_s = rows["end_s"] - rows["start_s"]
-            totals_j[plan_index, 0] += durations_s @ world.compute_w[rows["satellite"]]
-            leader = plan.schedule.leader
-            if leader is not None and self._log.epochs[plan.epoch - 1].round:
-                totals_j[plan_index, 0] += plan.schedule.step_s * world.compute_w[leader]
-        for commit, plan_count in self._log.list_closed_plan_counts():
-            first = self._log.plans[commit.epoch, 0].plan_index
-            all_count = len(self._log.epochs[commit.epoch - 1].plans)
-            stop = first + (all_count if commit.reported.any() else plan_count)
-            other_wh, tiles_wh = totals_j[first:stop].sum(axis=0) / 3600
-            for name, debited_wh in (
-                ("energy_wh", other_wh + tiles_wh),
-                ("transfer_energy_wh", tiles_wh),
-            ):
-                if not getattr(commit, name) >= debited_wh - ENERGY_TOLERANCE_WH:
-                    findings.add_violation(
-                        "uncharged-energy",
-                        f"epoch {commit.epoch}: the commit has {name} = {getattr(commit, name)}, "
-                        f"but the satellites debited {debited_wh} Wh",
-                    )
-
     def check_battery(
         self,
         satellite: int,
         events: list[Debited | LoadDebited],
-        actions: FloatArray,
+        activity: Activity,
         mission_time_s: float,
         findings: Findings,
     ) -> DebitSummary:
@@ -240,9 +212,12 @@ class EnergyCheck:
         plan_loads = self._collect_loads(e for e in events if type(e) is Debited)
         bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
-        parcel_loads = self._parcel_loads[satellite]
-        intervals_s = np.concatenate((actions[actions[:, 3] > 0, :2], parcel_loads[:, :2]))
-        actions = np.concatenate((actions[:, :3], parcel_loads))
+        parcel_loads, rows = self._parcel_loads[satellite], activity.computations
+        powers_w = np.full(len(rows), self._world.compute_w[satellite])
+        computations = np.column_stack((rows["start_s"], rows["end_s"], powers_w))
+        actions = np.concatenate((_stack_loads(activity.radio_loads), computations, parcel_loads))
+        messages_s = np.column_stack([activity.transmissions[key] for key in ("start_s", "end_s")])
+        intervals_s = np.concatenate((computations[:, :2], parcel_loads[:, :2], messages_s))
         queries_s = np.concatenate((self._logged_times_s, claims[:, 0], [mission_time_s]))
         end_s = max(debits[:, 1].max(initial=self._end_s), queries_s.max())
         sunlit = self._sunlit[satellite][self._sunlit[satellite][:, 0] < end_s]
@@ -255,7 +230,7 @@ class EnergyCheck:
             # A shutdown holds the true level at the reserve, whatever was debited. Admission keeps
             # the reserve under the forecast income too, so only lost income can cause one.
             self._check_reserve(satellite, *forecast[:2]),
-            self._check_shutdowns(satellite, intervals_s, times_s, shed_wh),
+            _check_shutdowns(intervals_s, times_s, shed_wh),
             _check_claims(claims, levels_wh[times_s.searchsorted(claims[:, 0])]),
             self._check_logged_levels(satellite, *forecast[:2]),
         ):
@@ -266,17 +241,24 @@ class EnergyCheck:
         margin_wh = levels_wh[times_s <= mission_time_s].min() - self._world.reserve_wh[satellite]
         return DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
 
-    def compute_charged_margin(self, mission_time_s: float) -> float:
+    def compute_charged_margin(self, mission_time_s: float, max_worker_count: int) -> float:
         """Return the lowest margin that the log's charges leave. No satellite acts below 0."""
         log, world, queries_s = self._log, self._world, np.array([0.0, mission_time_s])
-        rows = np.concatenate((list_plan_charges(log, world), list_bundle_charges(log)))
-        groups = _group_rows(rows[:, 0].astype(int), rows[:, 1:], log.satellite_count)
-        minima_wh = []
-        for satellite, (charges, sunlit) in enumerate(zip(groups, self._sunlit, strict=True)):
-            loads = np.concatenate((charges, sunlit[sunlit[:, 0] < mission_time_s]))
+        parts = chain(iterate_plan_charges(log, world), [list_bundle_charges(log)])
+        charges = _tabulate_loads(self._spool, parts)
+
+        def compute_margin(satellite: int) -> float:
+            sunlit, loads = self._sunlit[satellite], _stack_loads(charges.select_key(satellite))
+            loads = np.concatenate((loads, sunlit[sunlit[:, 0] < mission_time_s]))
             times_s, levels_wh = self._compute_levels(satellite, loads, queries_s)
-            minima_wh.append(levels_wh[times_s <= mission_time_s].min())
-        return max(float((minima_wh - world.reserve_wh).min()), 0.0)
+            return float(levels_wh[times_s <= mission_time_s].min() - world.reserve_wh[satellite])
+
+        margins_wh = map_in_workers(
+            lambda batch: min(map(compute_margin, batch)),
+            split_satellites(range(log.satellite_count), max_worker_count),
+            max_worker_count,
+        )
+        return max(min(margins_wh), 0.0)
 
     def compute_margin_bounds(
         self, satellites: IntArray, replicated: list[LoadDebited], mission_time_s: float
@@ -285,13 +267,13 @@ class EnergyCheck:
         world, history, minima_wh = self._world, self._history, []
         parts = [np.empty(0, LOAD)]
         for plan, index, _ in self._log.plans.values():
-            recorded = np.flatnonzero(self.admissions[index] != _NOT_DEBITED).tolist()
+            recorded = np.flatnonzero(self._admissions[index] != NOT_DEBITED).tolist()
             parts.append(build_unrecorded_loads(world, plan.schedule, recorded))
         rows = np.concatenate(parts)
-        planned = np.column_stack((rows["start_s"], rows["end_s"], rows["power_w"]))
+        planned, debits = _stack_loads(rows), history.debits.select_rows(ALL_KEYS)
         bundle_debits = history.list_events(LoadDebited) + replicated
         for satellite in satellites.tolist():
-            indices = history.debits["index"][history.debits["satellite"] == satellite].tolist()
+            indices = debits["index"][debits["satellite"] == satellite].tolist()
             events = [cast("Debited | LoadDebited", history.read_event(index)) for index in indices]
             events += (event for event in bundle_debits if event.satellite == satellite)
             unrecorded = planned[rows["satellite"] == satellite]
@@ -386,22 +368,6 @@ class EnergyCheck:
         overflow_wh = np.maximum(uncapped_wh - world.battery_wh[satellite], 0)
         return times_s, uncapped_wh - np.maximum.accumulate(overflow_wh), net_w
 
-    def _check_shutdowns(
-        self, satellite: int, intervals_s: FloatArray, times_s: FloatArray, shed_wh: FloatArray
-    ) -> Iterator[_Violation]:
-        """No message, and none of intervals_s, may overlap a time in which shed_wh grows.
-
-        A planned reception may: nothing records whether the radio was on.
-        """
-        if not shed_wh[-1]:
-            return
-        sent = self._history.sent[self._history.sent["source"] == satellite]
-        intervals_s = np.vstack((intervals_s, np.column_stack((sent["start_s"], sent["end_s"]))))
-        missing_wh = np.diff(np.interp(intervals_s, times_s, shed_wh))[:, 0]
-        for index in np.flatnonzero(missing_wh > ENERGY_TOLERANCE_WH)[:1]:
-            phrase = f"acts although its true income leaves it {missing_wh[index]:g} Wh short"
-            yield "below-reserve", intervals_s[index, 1], phrase
-
     def _check_reserve(
         self, satellite: int, times_s: FloatArray, levels_wh: FloatArray
     ) -> Iterator[_Violation]:
@@ -417,6 +383,9 @@ class EnergyCheck:
         logged_s = self._logged_times_s
         bounds = times_s.searchsorted(logged_s)
         minima_wh = np.minimum(np.minimum.reduceat(levels_wh, bounds)[:-1], levels_wh[bounds[1:]])
-        claims_wh = np.append(self._logged_wh[:, satellite], self._logged_min_wh[:, satellite])
+        rows, initial_wh = self._logged_levels.select_key(satellite), self._log.genesis.levels_wh
+        claims_wh = np.concatenate(
+            ([initial_wh[satellite]], rows["level_wh"], rows["min_level_wh"])
+        )
         claims = np.column_stack((np.append(logged_s, logged_s[1:]), claims_wh))
         return _check_claims(claims, np.append(levels_wh[bounds], minima_wh))

@@ -27,8 +27,9 @@ def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
 SENT = np.dtype(
     _list_fields("index source target term epoch attempt kind transfer", "q")
     + _list_fields("start_s end_s bits", "d")
-    + _list_fields("byte_count tensor_byte_count plan_age", "q")
+    + _list_fields("byte_count tensor_byte_count plan_age execution", "q")
 )
+"""execution is the index of the sender's latest debit, or -term for a station. History sets it."""
 DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "q"))
 TRAINED = np.dtype(
     _list_fields("index satellite epoch", "q")
@@ -52,22 +53,25 @@ class EventBlock(NamedTuple):
     """The events of launchers, leaders, standbys and bundles, with their indices."""
     overflow_indices: list[int]
     """Events that have no row, because a value does not fit its column."""
+    locations: IntArray
+    """Per event, the two integers with which EventFile.read_events finds it."""
 
 
 class EventFile(NamedTuple):
     """One history file."""
 
-    blocks: Sequence[EventBlock]
+    blocks: Iterable[EventBlock]
+    """Must be consumed before the next file."""
     read_events: Callable[[IntArray], Iterator[Any]]
-    """Yields the events at indices that count from the start of the file."""
+    """Yields the events at rows of EventBlock.locations."""
 
 
 def _build_packer(row_type: np.dtype[Any]) -> Callable[..., bytes]:
     return struct.Struct("".join(row_type[name].char for name in row_type.names or ())).pack
 
 
-def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
-    """Consume events one at a time, so that they stay in the CPU cache."""
+def build_block(events: Iterable[HistoryEvent], locations: Sequence[int]) -> EventBlock:
+    """Consume events one at a time, so that they stay in the CPU cache. They may fill locations."""
     buffers = [bytearray() for _ in ROW_TYPES]
     sent, debits, trainings, store_events = buffers
     pack_sent, pack_debit, pack_training, pack_store_event = map(_build_packer, ROW_TYPES)
@@ -76,7 +80,7 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
     for index, event in enumerate(events):
         try:
             if type(event) is Sent:
-                sent += pack_sent(index, *astuple(event))
+                sent += pack_sent(index, *astuple(event), 0)
             elif type(event) is Debited:
                 debits += pack_debit(
                     index, event.satellite, event.epoch, event.attempt, event.admission
@@ -95,9 +99,11 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
         except struct.error:
             overflow_indices.append(index)
     tables = [np.frombuffer(*pair) for pair in zip(buffers, ROW_TYPES, strict=True)]
-    return EventBlock(index + 1, tables, host_events, overflow_indices)
+    pairs = np.array(locations, np.int64).reshape(-1, 2)
+    return EventBlock(index + 1, tables, host_events, overflow_indices, pairs)
 
 
 def build_memory_file(events: Sequence[HistoryEvent]) -> EventFile:
     """Return the file of events that are held in memory."""
-    return EventFile([build_block(events)], lambda indices: (events[i] for i in indices.tolist()))
+    block = build_block(events, np.arange(len(events)).repeat(2).tolist())
+    return EventFile([block], lambda rows: (events[index] for index in rows[:, 0].tolist()))

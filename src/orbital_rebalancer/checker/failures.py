@@ -9,8 +9,8 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Reco
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.routes import RouteCheck
-from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.routes import describe_hop
 from orbital_rebalancer.records.arrays import NO_CARRIER, TOO_SLOW, HopKind
 from orbital_rebalancer.records.log import Commit, Lease, MissedHop, Plan
 from orbital_rebalancer.records.transfers import ROW_BITS
@@ -61,10 +61,16 @@ class FailureCheck:
     """Recomputes silent, suspects and failed_links from the plans and Commit.missed_hops."""
 
     def __init__(
-        self, log: LogReplay, traffic: Traffic, routes: RouteCheck, findings: Findings
+        self,
+        log: LogReplay,
+        history: History,
+        unsent_reports: dict[tuple[int, int], RecordArray],
+        findings: Findings,
     ) -> None:
-        self._log, self._traffic, self._routes, self._findings = log, traffic, routes, findings
-        self._silent, self._suspects = np.zeros((2, traffic.node_count), bool)
+        """unsent_reports is the result of RouteCheck.list_unsent_reports for all windows."""
+        self._log, self._history, self._findings = log, history, findings
+        self._unsent_reports = unsent_reports
+        self._silent, self._suspects = np.zeros((2, len(log.genesis.node_names)), bool)
         self._expiries_s: dict[tuple[int, ...], float] = {}
         self._dead_links: dict[int, FloatArray] = {}
         """By the id of a commit, (node, node, expiry) of the links without a carrier after it."""
@@ -156,7 +162,7 @@ class FailureCheck:
 
     def _add_attempt(self, plan: Plan, missed_hops: tuple[MissedHop, ...]) -> BoolArray:
         """Apply what one attempt revealed, and return the nodes whose reports were delivered."""
-        nodes = np.arange(self._traffic.node_count)
+        nodes = np.arange(len(self._log.genesis.node_names))
         plan_parents = _build_parents(plan.schedule.hops, HopKind.BROADCAST, len(nodes))
         reduce_parents = _build_parents(plan.schedule.hops, HopKind.REDUCE, len(nodes))
         is_member = reduce_parents != nodes
@@ -217,10 +223,11 @@ class FailureCheck:
                     f"epoch {plan.epoch}: the commit knows that satellite {target} missed a hop "
                     f"from node {source}, but no report of that satellite reached the leader",
                 )
-        plan_index = self._log.plans[plan.epoch, plan.attempt].plan_index
-        indices = self._routes.reduce_hops[plan_index, has_responded]
-        self._routes.report_unsent(
-            "unreported-knowledge",
-            indices[~self._traffic.is_complete[indices]],
-            "counts as a delivered report, but was not sent",
-        )
+        for hop in self._unsent_reports.get((plan.epoch, plan.attempt), ()):
+            if has_responded[source := int(hop["source"])]:
+                self._findings.add_missing_evidence(
+                    "unreported-knowledge",
+                    f"{describe_hop(hop, plan.epoch)} counts as a delivered report, but was not "
+                    "sent",
+                    self._history.has_gap(source, plan.epoch),
+                )

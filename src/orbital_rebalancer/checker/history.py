@@ -4,14 +4,15 @@ import sys
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
-from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
+from orbital_rebalancer.base.spool import Spool, SpooledTable
+from orbital_rebalancer.checker.event_tables import DEBITED, SENT, TRAINED, EventBlock, EventFile
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.history import (
     Appended,
@@ -36,6 +37,7 @@ from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.faults import PROCESS_FAULT_KINDS
 
 LAST_EPOCH = sys.maxsize
+TIMELINE = np.dtype([("index", "q"), ("location", "q", 2)])
 
 FaultEvent = FaultInjected | FaultApplied | UnscheduledFault | UpdateCorrupted
 _Event = TypeVar("_Event", bound=HistoryEvent)
@@ -74,11 +76,12 @@ class LinkFault(NamedTuple):
 class History:
     """The events of all files. Files of one host must be given in the order of their starts.
 
-    An event's index counts through all files.
+    An event's index counts through all files. The tables, which grow with the satellites times the
+    rounds, are in spool.
     """
 
     def __init__(
-        self, files: Iterable[EventFile], satellite_count: int, findings: Findings
+        self, files: Iterable[EventFile], satellite_count: int, spool: Spool, findings: Findings
     ) -> None:
         self.event_count = 0
         self.hosts: dict[int, list[HostFile]] = defaultdict(list)
@@ -96,15 +99,22 @@ class History:
         """The index of each file's first event, and then event_count."""
         self._attempt_rows: list[tuple[int, int, int, int, int]] = []
         """(index, term, epoch, attempt, the host's epoch) per file start and EpochStarted."""
-        parts = [[np.empty(0, row_type)] for row_type in ROW_TYPES]
+        self._spool = spool
+        self._blocks: list[tuple[int, IntArray, Callable[[IntArray], Iterator[Any]]]] = []
+        """The index of each block's first event, its locations, and its file's read_events."""
+        self.sent = SpooledTable(spool, SENT)
+        """By the epoch of the plan that reserved the hop."""
+        self.debits, self.trainings = SpooledTable(spool, DEBITED), SpooledTable(spool, TRAINED)
+        """By epoch."""
+        self._timeline = SpooledTable(spool, TIMELINE)
+        """By satellite."""
+        self.sent_tags: set[tuple[int, int, int]] = set()
+        """(epoch, attempt, term) of the SENT rows."""
         for file in files:
-            self._add_file(file, parts)
-        self.sent, self.debits, self.trainings, store_events = map(_concatenate_tables, parts)
-        """SENT, DEBITED and TRAINED rows, in the order of their indices."""
+            self._add_file(file)
+        for table in self.sent, self.debits, self.trainings, self._timeline:
+            table.flush_rows()
         self._attempts = np.array(self._attempt_rows, np.int64).reshape(-1, 5).T.copy()
-        tables = (self.debits, self.trainings, store_events)
-        self._timeline_keys = np.concatenate([self._compute_keys(rows) for rows in tables])
-        self._timeline_keys.sort()
         self.host_indices = [-1] * satellite_count
         """Per satellite. -1 stands for the hosts that left no file."""
         for index, (first_file, *_) in self.hosts.items():
@@ -127,36 +137,36 @@ class History:
         """Return the events of a type that is in no table and not among leader_events."""
         return self._events_by_type[event_type]
 
-    def _add_file(self, file: EventFile, parts: list[list[RecordArray]]) -> None:
-        """Append the file's rows to parts, and apply the events of its launcher."""
+    def _add_file(self, file: EventFile) -> None:
+        """Append the file's rows to the tables, and apply the events of its launcher."""
         report, first = self._findings.add_violation, self.event_count
-        if not any(block.event_count for block in file.blocks):
+        blocks = (block for block in file.blocks if block.event_count)
+        if (first_block := next(blocks, None)) is None:
             return  # the launcher died between creating the file and its first write
-        (start,) = file.read_events(np.zeros(1, np.int64))
+        (start,) = file.read_events(first_block.locations[:1])
         if not isinstance(start, HostStarted) or start.stop_satellite > self._satellite_count:
             report("history-malformed", f"a history file starts with {start}")
             return
         require_known_version(start.format_version, "history")
-        host_events, epoch_marks, invalid_indices = [], [], []
-        for block in file.blocks:
+        host_events, epoch_marks = [], []
+        latest_debits = np.zeros(self._satellite_count + 1, DEBITED)  # the last stands for none
+        latest_debits["index"] = -LAST_EPOCH
+        for block in chain([first_block], blocks):
             offset = self.event_count
             self.event_count += block.event_count
+            self._blocks.append(
+                (offset, self._spool.store_array(block.locations), file.read_events)
+            )
             host_events += [(offset + index, event) for index, event in block.host_events]
-            invalid_indices += [offset + index for index in block.overflow_indices]
-            for rows, part in zip(block.tables, parts, strict=True):
-                rows["index"] += offset
-                if "satellite" in (rows.dtype.names or ()):
-                    satellites = rows["satellite"]
-                    is_own = (satellites >= start.first_satellite) & (
-                        satellites < start.stop_satellite
-                    )
-                    invalid_indices += rows["index"][~is_own].tolist()
-                    rows = rows if is_own.all() else rows[is_own]
-                part.append(rows)
-            debits = parts[1][-1]
+            sent, debits, trainings = self._select_own_rows(block, start, offset)
+            self._match_debits(sent, debits, trainings, latest_debits)
+            self.sent.append_rows(sent, sent["epoch"] - sent["plan_age"])
+            self.debits.append_rows(debits, debits["epoch"])
+            self.trainings.append_rows(trainings, trainings["epoch"])
+            is_first = np.ones(len(sent), bool)
+            is_first[1:] = np.diff(sent["epoch"]) | np.diff(sent["attempt"]) | np.diff(sent["term"])
+            self.sent_tags.update(sent[is_first][["epoch", "attempt", "term"]].tolist())
             epoch_marks += debits[["index", "epoch"]][np.flatnonzero(debits["epoch"])[:1]].tolist()
-        for event in file.read_events(np.array(sorted(invalid_indices), np.int64) - first):
-            report("history-malformed", f"host {start.host_index} recorded {event}")
         tag, epoch = (0, 0, 0), 0
         self._attempt_rows.append((first, *tag, epoch))
         for index, event in host_events[1:]:
@@ -200,6 +210,28 @@ class History:
         self._file_offsets.append(self.event_count)
         self.hosts[start.host_index].append(self._files[-1])
 
+    def _select_own_rows(
+        self, block: EventBlock, start: HostStarted, offset: int
+    ) -> list[RecordArray]:
+        """Return the SENT, DEBITED and TRAINED rows of block, and extend the timeline."""
+        tables, invalid_indices = [block.tables[0]], list(block.overflow_indices)
+        tables[0]["index"] += offset
+        for rows in block.tables[1:]:
+            satellites = rows["satellite"]
+            is_own = (satellites >= start.first_satellite) & (satellites < start.stop_satellite)
+            invalid_indices += rows["index"][~is_own].tolist()
+            rows = rows if is_own.all() else rows[is_own]
+            timeline = np.empty(len(rows), TIMELINE)
+            timeline["location"] = block.locations[rows["index"]]
+            rows["index"] += offset
+            timeline["index"] = rows["index"]
+            self._timeline.append_rows(timeline, rows["satellite"].copy())
+            tables.append(rows)
+        for index in sorted(invalid_indices):
+            message = f"host {start.host_index} recorded {self.read_event(offset + index)}"
+            self._findings.add_violation("history-malformed", message)
+        return tables[:3]
+
     def _check_load_debits(self, events: Iterable[HistoryEvent]) -> None:
         """Report the parcels and standbys' steps of one file that precede their debit."""
         debits = set()
@@ -216,32 +248,28 @@ class History:
                 message = f"satellite {satellite} has no debit before {event}"
                 self._findings.add_violation("action-before-debit", message)
 
-    def _compute_keys(self, rows: RecordArray, node_column: str = "satellite") -> IntArray:
-        """Return keys that sort rows by node, and then by index."""
-        return np.asarray(rows[node_column] * self.event_count + rows["index"])
+    def _match_debits(
+        self, sent: RecordArray, debits: RecordArray, trainings: RecordArray, latest: RecordArray
+    ) -> None:
+        """Set the executions of a block, and report the actions whose latest debit is another's.
 
-    def find_executions(self) -> IntArray:
-        """Return, per SENT row, the index of its sender's latest debit, or -term for a station.
-
-        Report the messages and training steps whose latest debit is not for their attempt.
+        latest has each satellite's last debit in the earlier blocks of the file, and is updated.
         """
-        debits = np.append(self.debits, np.zeros(1, self.debits.dtype))  # the last stands for none
-        debits["index"][-1] = -LAST_EPOCH
-        keys = self._compute_keys(self.debits)
-        order = np.append(keys.argsort(), -1)
-        keys, file_offsets = keys[order[:-1]], np.array(self._file_offsets)
+        debits = debits.take(debits["satellite"].argsort(kind="stable"))
+        keys = debits["satellite"] * self.event_count + debits["index"]
 
         def match_debits(
             rows: RecordArray, node_column: str, attempts: IntArray | int
         ) -> tuple[IntArray, BoolArray]:
-            matches = order[keys.searchsorted(self._compute_keys(rows, node_column)) - 1]
-            file_firsts = file_offsets[file_offsets.searchsorted(rows["index"], "right") - 1]
-            is_found = debits["satellite"][matches] == rows[node_column]
-            matches[~is_found | (debits["index"][matches] < file_firsts)] = -1
-            is_other = debits["epoch"][matches] != rows["epoch"]
-            return debits["index"][matches], is_other | (debits["attempt"][matches] != attempts)
+            nodes = rows[node_column].clip(-1, self._satellite_count)
+            matches = latest.take(nodes)
+            positions = keys.searchsorted(nodes * self.event_count + rows["index"]) - 1
+            found = np.flatnonzero(positions >= 0)
+            found = found[debits["satellite"][positions[found]] == nodes[found]]
+            matches.put(found, debits.take(positions[found]))
+            is_other = (matches["epoch"] != rows["epoch"]) | (matches["attempt"] != attempts)
+            return matches["index"], is_other
 
-        sent, trainings = self.sent, self.trainings
         executions, is_undebited = match_debits(sent, "source", sent["attempt"])
         # A hop that an earlier plan reserved was debited then; see EnergyCheck.check_receivers.
         is_satellite = sent["source"] < self._satellite_count
@@ -254,7 +282,9 @@ class History:
                 "action-before-debit",
                 f"epoch {event.epoch}: satellite {satellite} has no debit before {event}",
             )
-        return np.where(is_satellite, executions, -sent["term"])
+        sent["execution"] = np.where(is_satellite, executions, -sent["term"])
+        lasts = debits[(np.diff(debits["satellite"], append=-1) != 0) & (debits["satellite"] >= 0)]
+        latest[lasts["satellite"]] = lasts
 
     def _find_attempts(self, indices: IntArray) -> IntArray:
         return np.asarray(self._attempts[0].searchsorted(indices) - 1)
@@ -270,32 +300,32 @@ class History:
             begun.add((epoch, attempt))
         return continued
 
-    def find_late_messages(self) -> BoolArray:
+    def find_late_messages(self, sent: RecordArray) -> BoolArray:
         """Return, per SENT row, whether the sender's launcher had already begun another attempt."""
-        attempts, is_late = self._find_attempts(self.sent["index"]), np.zeros(len(self.sent), bool)
+        attempts, is_late = self._find_attempts(sent["index"]), np.zeros(len(sent), bool)
         for name, column in zip(("term", "epoch", "attempt"), self._attempts[1:], strict=False):
-            is_late |= self.sent[name] != column[attempts]
+            is_late |= sent[name] != column[attempts]
         return is_late
 
     def read_event(self, index: int) -> Any:
         """Return the event at index."""
-        file_index = bisect_right(self._file_offsets, index) - 1
-        indices = np.array([index - self._file_offsets[file_index]])
-        return next(self._files[file_index].read_events(indices))
+        position = bisect_right(self._blocks, index, key=lambda block: block[0]) - 1
+        offset, locations, read_events = self._blocks[position]
+        return next(read_events(locations[index - offset :][:1]))
 
     def read_timeline(
         self, satellite: int
     ) -> Iterator[tuple[Restart, Iterator[tuple[int, SatelliteEvent]]]]:
         """Yield the events of satellite, file by file, each with its host's epoch at that point."""
-        base = satellite * self.event_count
+        rows = self._timeline.select_key(satellite)
+        rows = rows.take(rows["index"].argsort())
         for file, restart, bounds in zip(
             self._files, self._restarts, pairwise(self._file_offsets), strict=True
         ):
             if file.start.first_satellite <= satellite < file.start.stop_satellite:
-                first, stop = self._timeline_keys.searchsorted(np.add(bounds, base))
-                indices = self._timeline_keys[first:stop] - base
-                epochs = self._attempts[-1][self._find_attempts(indices)].tolist()
-                events = file.read_events(indices - bounds[0])
+                own_rows = rows[slice(*rows["index"].searchsorted(bounds))]
+                epochs = self._attempts[-1][self._find_attempts(own_rows["index"])].tolist()
+                events = file.read_events(own_rows["location"])
                 yield restart, zip(epochs, events, strict=True)
 
     def _find_gaps(self, host_index: int) -> list[tuple[int, int]]:
@@ -366,11 +396,6 @@ class History:
             for gaps in self._gaps.values()
             for first, last in gaps
         )
-
-
-def _concatenate_tables(tables: list[RecordArray]) -> RecordArray:
-    """NumPy copies structured arrays field by field, which is slower than copying their bytes."""
-    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
 
 
 def _find_first_epoch(files: list[HostFile]) -> int:

@@ -10,24 +10,23 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import msgspec
-import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.event_tables import EventBlock, EventFile, build_block
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.run_files import translate_errors
+from orbital_rebalancer.checker.workers import start_grouped_map
 from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
 
 BLOCK_BYTES = 2**21
 BLOCKS_PER_WORKER = 2
+BLOCKS_PER_GROUP = 128
 
 
 class _DecodedBlock(NamedTuple):
     path: Path
     block: EventBlock
-    extents: IntArray
-    """(offset, length) of each event's line."""
+    """Its locations are the (offset, length) of each event's line."""
     findings: Findings
     ends_at_hole: bool
 
@@ -76,27 +75,31 @@ def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
         if first:
             file.seek(first - 1)
             file.readline()
-        block = build_block(decode_lines(file))
-    return _DecodedBlock(path, block, np.array(extents).reshape(-1, 2), findings, ends_at_hole)
+        block = build_block(decode_lines(file), extents)
+    return _DecodedBlock(path, block, findings, ends_at_hole)
 
 
-def _read_events(path: Path, extents: IntArray, indices: IntArray) -> Iterator[HistoryEvent]:
-    offsets, lengths = extents[indices].T.tolist()
+def _read_events(path: Path, extents: IntArray) -> Iterator[HistoryEvent]:
+    offsets, lengths = extents.T.tolist()
     with translate_errors(path), path.open("rb", buffering=0) as file:
         lines = list(map(partial(os.pread, file.fileno()), lengths, offsets))
     return map(EVENT_DECODER.decode, lines)
 
 
+def _iterate_blocks(results: Iterable[_DecodedBlock], findings: Findings) -> Iterator[EventBlock]:
+    for result in results:
+        findings.merge_findings(result.findings)
+        yield result.block
+        if result.ends_at_hole:
+            break  # a power loss left a hole, so the evidence ends here
+
+
 def _join_blocks(results: Iterable[_DecodedBlock], findings: Findings) -> Iterator[EventFile]:
     for path, file_results in groupby(results, lambda result: result.path):
-        blocks, extents = [], []
-        for result in file_results:
-            blocks.append(result.block)
-            extents.append(result.extents)
-            findings.merge_findings(result.findings)
-            if result.ends_at_hole:
-                break  # a power loss left a hole, so the evidence ends here
-        yield EventFile(blocks, partial(_read_events, path, np.concatenate(extents)))
+        blocks = _iterate_blocks(file_results, findings)
+        yield EventFile(blocks, partial(_read_events, path))
+        for _ in blocks:  # The invalid lines of a rejected file count too.
+            pass
 
 
 @contextmanager
@@ -106,5 +109,6 @@ def start_decoding(paths: Iterable[Path], findings: Findings) -> Iterator[Iterat
     for path in paths:
         with translate_errors(path):
             tasks += [(path, first) for first in range(0, path.stat().st_size, BLOCK_BYTES)]
-    with start_map(_decode_block, tasks, len(tasks) // BLOCKS_PER_WORKER) as results:
+    worker_count = len(tasks) // BLOCKS_PER_WORKER
+    with start_grouped_map(_decode_block, tasks, worker_count, BLOCKS_PER_GROUP) as results:
         yield _join_blocks(results, findings)

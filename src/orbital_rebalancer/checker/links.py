@@ -1,6 +1,9 @@
 """Checks each message against the contact plan and the injected link faults."""
 
+from collections import defaultdict
+
 import numpy as np
+from msgspec.structs import asdict
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.bundles import describe_parcel
@@ -8,38 +11,30 @@ from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.traffic import Traffic, report_rows
+from orbital_rebalancer.checker.traffic import Traffic, describe_message, report_rows
 from orbital_rebalancer.checker.true_rates import RecordedRates
-from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.history import ParcelSent
 
+TRANSMISSION = np.dtype(
+    [(name, "q") for name in ("index", "source", "target", "term", "epoch", "execution")]
+    + [("start_s", "d"), ("end_s", "d"), ("is_planned", "?")]
+)
+"""The columns of a SENT row that the checks of its sender need."""
 
-def check_links(
-    log: LogReplay,
-    history: History,
-    traffic: Traffic,
-    parcels: list[ParcelSent],
-    contacts: RecordArray,
-    rates: RecordedRates,
-    findings: Findings,
+
+def list_transmissions(sent: RecordArray, is_planned: BoolArray) -> RecordArray:
+    rows = np.empty(len(sent), TRANSMISSION)
+    for name in TRANSMISSION.names or ():
+        rows[name] = is_planned if name == "is_planned" else sent[name]
+    return rows
+
+
+def check_contacts(
+    history: History, traffic: Traffic, contact_count: int, rates: RecordedRates, findings: Findings
 ) -> None:
     """Check every planned Sent event."""
-    _check_contacts(history, traffic, contacts, rates, findings)
-    _check_overlaps(log, traffic, parcels, findings)
-    _check_faults(log, history, traffic, findings)
-    findings.counts["message_count"] = len(history.sent)
-
-
-def _check_contacts(
-    history: History,
-    traffic: Traffic,
-    contacts: RecordArray,
-    rates: RecordedRates,
-    findings: Findings,
-) -> None:
     sent, indices = traffic.sent, traffic.hops["contact"][traffic.hop_indices]
-    is_known = (indices >= 0) & (indices < len(contacts))
-    rows = np.append(contacts, np.zeros(1, CONTACT)).take(np.where(is_known, indices, -1))
+    rows = traffic.contacts.take(traffic.hop_indices)
     is_open = (
         (rows["source"] == sent["source"])
         & (rows["target"] == sent["target"])
@@ -47,7 +42,7 @@ def _check_contacts(
         & (sent["end_s"] <= rows["end_s"] + TIME_TOLERANCE_S)
     )
     # Host 0 writes the contact file, and only when an attempt's announcement reaches it.
-    is_lost = indices >= len(contacts)
+    is_lost = indices >= contact_count
     if is_lost.any():
         last_epoch = max((file.last_epoch or 0 for file in history.hosts[0]), default=0)
         if history.is_single_host or history.has_gap(0, last_epoch):
@@ -75,47 +70,68 @@ def find_overlaps(starts_s: FloatArray, ends_s: FloatArray, *keys: IntArray) -> 
     return is_overlapping
 
 
-def _check_overlaps(
-    log: LogReplay, traffic: Traffic, parcels: list[ParcelSent], findings: Findings
-) -> None:
+class OverlapCheck:
     """After the first Lease, all forks and parcels share the links. Rewound terms are void."""
-    sent = traffic.sent
-    epochs, last_terms = sent["epoch"].clip(0, len(log.epochs)), np.zeros(len(log.epochs) + 1, int)
-    np.maximum.at(last_terms, epochs, sent["term"])
-    is_shared = (epochs > log.ground_epoch_count) & (sent["term"] == last_terms[epochs])
-    segments = [(parcel, segment) for parcel in parcels for segment in parcel.segments]
-    rows = np.reshape(
-        [(parcel.source, parcel.target, *segment) for parcel, segment in segments], (-1, 4)
-    )
-    sources, targets, starts_s, ends_s = (
-        np.append(sent[name], column)
-        for name, column in zip(("source", "target", "start_s", "end_s"), rows.T, strict=True)
-    )
-    executions = np.pad(np.where(is_shared, 0, traffic.executions), (0, len(rows)))
-    links = (sources * traffic.node_count + targets).astype(np.int64)
-    is_overlapping = find_overlaps(starts_s, ends_s, executions, links)
-    phrase = "overlaps the message before it"
-    report_rows(findings, "link-overlap", sent, is_overlapping[: len(sent)], phrase)
-    for index in np.flatnonzero(is_overlapping[len(sent) :]).tolist():
-        findings.add_violation("link-overlap", f"{describe_parcel(segments[index][0])} {phrase}")
+
+    def __init__(self, log: LogReplay, history: History, parcels: list[ParcelSent]) -> None:
+        self._log, self._history = log, history
+        self._last_terms = np.zeros(len(log.epochs) + 1, np.int64)
+        self._segments: dict[int, list[tuple[ParcelSent, tuple[float, float]]]] = defaultdict(list)
+        """By source. All stations have the key satellite_count."""
+        for parcel in parcels:
+            segments = self._segments[min(parcel.source, log.satellite_count)]
+            segments += ((parcel, segment) for segment in parcel.segments)
+
+    def add_terms(self, transmissions: RecordArray) -> None:
+        """Call this for all TRANSMISSION rows before check_sender."""
+        rows = transmissions[["epoch", "term"]][transmissions["is_planned"]]
+        np.maximum.at(self._last_terms, rows["epoch"].clip(0, len(self._log.epochs)), rows["term"])
+
+    def check_sender(self, node: int, transmissions: RecordArray, findings: Findings) -> None:
+        """Check the TRANSMISSION rows of a satellite, or with satellite_count of all stations."""
+        log, sent = self._log, transmissions[transmissions["is_planned"]]
+        sent, segments = sent.take(sent["index"].argsort()), self._segments.get(node, [])
+        epochs = sent["epoch"].clip(0, len(log.epochs))
+        is_shared = (epochs > log.ground_epoch_count) & (sent["term"] == self._last_terms[epochs])
+        rows = np.reshape(
+            [(parcel.source, parcel.target, *segment) for parcel, segment in segments], (-1, 4)
+        )
+        sources, targets, starts_s, ends_s = (
+            np.concatenate((sent[name], column))
+            for name, column in zip(("source", "target", "start_s", "end_s"), rows.T, strict=True)
+        )
+        executions = np.zeros(len(sources), np.int64)
+        executions[: len(sent)] = np.where(is_shared, 0, sent["execution"])
+        links = (sources * len(log.genesis.node_names) + targets).astype(np.int64)
+        for index in np.flatnonzero(find_overlaps(starts_s, ends_s, executions, links)).tolist():
+            if index < len(sent):
+                subject = describe_message(asdict(self._history.read_event(sent["index"][index])))
+            else:
+                subject = describe_parcel(segments[index - len(sent)][0])
+            findings.add_violation("link-overlap", f"{subject} overlaps the message before it")
 
 
-def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: Findings) -> None:
+def check_link_faults(
+    log: LogReplay, history: History, traffic: Traffic, sent: RecordArray, findings: Findings
+) -> None:
     """A fault binds the satellites of the hosts that recorded it, while their attempt lasts."""
     if not history.link_faults:
         return
-    sent = history.sent
     # In format version 1 the receiver dropped the uplinks of a cut link, so stations record them.
     is_bound = traffic.is_planned & (sent["source"] < log.satellite_count)
-    is_bound &= ~history.find_late_messages()
-    for epoch in log.epochs:
-        if len(epoch.plans) > 1:
+    is_bound &= ~history.find_late_messages(sent)
+    numbers, positions = np.unique(sent["epoch"], return_inverse=True)
+    for number in numbers.tolist():
+        if amendment := log.plans.get((number, 1)):
             # An amendment's start ends faults that a later term's repetition then precedes.
-            term = log.entry_terms[log.plans[epoch.number, 1].entry_index]
-            is_bound &= (sent["epoch"] != epoch.number) | (sent["term"] <= term)
+            term = log.entry_terms[amendment.entry_index]
+            is_bound &= (sent["epoch"] != number) | (sent["term"] <= term)
     # A fragment that is on the link when an epoch starts is subject to that epoch's faults.
-    epoch_starts_s = np.array([0.0, *(epoch.plans[0].schedule.start_s for epoch in log.epochs)])
-    starts_s = np.maximum(sent["start_s"], epoch_starts_s.take(sent["epoch"], mode="clip"))
+    epoch_starts_s = [
+        log.epochs[number - 1].plans[0].schedule.start_s if number else 0.0
+        for number in numbers.clip(0, len(log.epochs)).tolist()
+    ]
+    starts_s = np.maximum(sent["start_s"], np.array(epoch_starts_s)[positions])
     starts_s, ends_s = np.where(is_bound, starts_s, np.inf), sent["end_s"].copy()
     indices = sent["index"].copy()
     for fault, first, stop in history.link_faults:
@@ -129,6 +145,3 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
         is_cut = end_counts == (2 if fault.kind == "link_drop" else 1)
         phrase = f"crosses the {fault.kind} {fault.fault_id}"
         report_rows(findings, "traffic-across-fault", during, is_cut, phrase)
-    findings.counts["link_fault_count"] = len(
-        {link_fault.fault.fault_id for link_fault in history.link_faults}
-    )

@@ -22,7 +22,7 @@ INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"),
 
 
 def list_training_intervals(trainings: RecordArray) -> RecordArray:
-    """A rewound epoch trains again in the same interval. check_repeats reports other repeats."""
+    """A rewound epoch trains again in the same interval. RepeatCheck reports other repeats."""
     names = list(INTERVAL.names or ())
     order = np.lexsort([trainings[name] for name in reversed(names)])
     intervals = trainings[names].astype(INTERVAL).take(order)
@@ -49,12 +49,11 @@ def list_step_intervals(log: LogReplay, history: History) -> RecordArray:
 def check_processors(
     scenario: Scenario,
     log: LogReplay,
-    trainings: RecordArray,
     steps: RecordArray,
     tiles_per_s: FloatArray,
     findings: Findings,
 ) -> None:
-    """trainings and steps are INTERVAL rows."""
+    """Check the charges of steps, which are INTERVAL rows, and of planning."""
     median_tiles_per_s = float(np.median(tiles_per_s))
     for satellite, epoch, start_s, end_s in steps.tolist():
         spec, plan = log.epochs[epoch - 1].spec, log.epochs[epoch - 1].plans[0]
@@ -68,7 +67,13 @@ def check_processors(
                 f"epoch {epoch}: satellite {satellite} takes the server's step in "
                 f"{end_s - start_s} s, but it needs {required_s} s at training.flops = {flops:g}",
             )
-    intervals = np.concatenate((trainings, steps))
+    if scenario.planner.planning_s != "measured":
+        _check_planning(scenario.planner.planning_s, log, findings)
+        _check_searches(scenario.planner.planning_s, log, findings)
+
+
+def check_processor_overlaps(intervals: RecordArray, findings: Findings) -> None:
+    """Check the INTERVAL rows of all trainings and steps of a satellite."""
     is_overlapping = find_overlaps(intervals["start_s"], intervals["end_s"], intervals["satellite"])
     for satellite, epoch, start_s, _ in intervals[is_overlapping].tolist():
         findings.add_violation(
@@ -76,9 +81,6 @@ def check_processors(
             f"epoch {epoch}: satellite {satellite} starts to compute at {start_s} s, before its "
             "previous training or step has ended",
         )
-    if scenario.planner.planning_s != "measured":
-        _check_planning(scenario.planner.planning_s, log, findings)
-        _check_searches(scenario.planner.planning_s, log, findings)
 
 
 def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:

@@ -1,22 +1,30 @@
-"""Checks the history against the log, satellite by satellite where the checks allow."""
+"""Checks the history against the log: first by windows of epochs, and then by satellite.
 
-from collections.abc import Sequence
+A rule that compares messages or trainings with their plans belongs in windows.py. One that follows
+a satellite through the run belongs in _check_satellites. Any other belongs in _check_log, and must
+not hold an array of all satellites and all epochs.
+"""
+
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.base.spool import Spool, SpooledTable, concatenate_rows
 from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.bursts import BurstCheck
-from orbital_rebalancer.checker.causality import CausalityCheck
-from orbital_rebalancer.checker.charges import check_charges, compute_nominal_ratio
+from orbital_rebalancer.checker.charges import (
+    check_ground_times,
+    compute_nominal_ratio,
+)
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
-from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.custody import Custody, CustodyContext
 from orbital_rebalancer.checker.energy import (
+    Activity,
     DebitSummary,
     EnergyCheck,
     merge_summaries,
@@ -27,33 +35,33 @@ from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.inventory import Inventory
 from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.leases import LeaseCheck
-from orbital_rebalancer.checker.links import check_links
+from orbital_rebalancer.checker.links import TRANSMISSION, OverlapCheck
 from orbital_rebalancer.checker.measured_rates import check_measured_rates
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.processors import (
+    INTERVAL,
+    check_processor_overlaps,
     check_processors,
     list_step_intervals,
-    list_training_intervals,
 )
-from orbital_rebalancer.checker.repeats import check_parcel_repeats, check_repeats
-from orbital_rebalancer.checker.routes import RouteCheck
+from orbital_rebalancer.checker.repeats import check_parcel_repeats
 from orbital_rebalancer.checker.stages import check_preinstalled_weights, check_stages
 from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.summary import select_results
 from orbital_rebalancer.checker.tile_set import count_tiles
-from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.training_charges import check_training_charges
-from orbital_rebalancer.checker.transfers import TransferCheck
+from orbital_rebalancer.checker.transfers import DELIVERY, check_handoffs
 from orbital_rebalancer.checker.true_rates import RecordedRates
+from orbital_rebalancer.checker.windows import WindowCheck, WindowResult
 from orbital_rebalancer.checker.workers import split_satellites
+from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.history import LoadDebited, Recovered
-from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
 
 class Replay:
-    """The constructor joins the history with the log, which needs no store."""
+    """The constructor checks the windows, which need no store."""
 
     def __init__(
         self,
@@ -63,6 +71,8 @@ class Replay:
         log: LogReplay,
         ownership: Ownership,
         history: History,
+        spool: Spool,
+        max_worker_count: int,
         findings: Findings,
     ) -> None:
         self._scenario = scenario
@@ -73,74 +83,65 @@ class Replay:
         self._history = history
         self._findings = findings
         _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
-        self._trainings = select_logged_trainings(log, history, findings)
-        self._intervals = list_training_intervals(self._trainings)
-        self._steps = list_step_intervals(log, history)
-        self._traffic = Traffic(log, history, findings)
-        nominal_ratio = compute_nominal_ratio(scenario, log)
-        self._rates = RecordedRates(log, history)
-        self._bursts = BurstCheck(scenario, log.satellite_count, findings)
-        is_lost = self._bursts.is_downlink_lost
-        self._bundles = BundleCheck(
-            log, history, contacts, nominal_ratio, self._rates, is_lost, findings
+        self._spool, self._max_worker_count = spool, max_worker_count
+        self._rates = rates = RecordedRates(log, history)
+        self._windows = WindowCheck(
+            scenario, world, contacts, log, ownership.handoffs, history, rates, spool, findings
         )
-        overhead_s = scenario.ground.round_overhead_s
-        self._leases = LeaseCheck(
-            log, history, self._bundles, overhead_s, findings, scenario.training.preinstalled
-        )
-        self._energy = EnergyCheck(
-            world, log, history, self._traffic, self._bundles, self._rates, findings
-        )
-        self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
+        with self._windows.start_windows(max_worker_count) as results:
+            self._bursts = BurstCheck(scenario, log.satellite_count, findings)
+            nominal_ratio = compute_nominal_ratio(scenario, log)
+            is_lost = self._bursts.is_downlink_lost
+            self._bundles = bundles = BundleCheck(
+                log, history, contacts, nominal_ratio, rates, is_lost, findings
+            )
+            overhead_s = scenario.ground.round_overhead_s
+            self._leases = LeaseCheck(
+                log, history, bundles, overhead_s, findings, scenario.training.preinstalled
+            )
+            admissions = self._windows.admissions
+            self._energy = EnergyCheck(world, log, history, admissions, bundles, rates, spool)
+            self._steps = list_step_intervals(log, history)
+            self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
+            self._overlaps = OverlapCheck(log, history, bundles.parcels)
+            self._collect_windows(results)
+
+    def _collect_windows(self, results: Iterator[WindowResult]) -> None:
+        self._activities = [
+            SpooledTable(self._spool, row) for row in (LOAD, INTERVAL, TRANSMISSION)
+        ]
+        """The fields of Activity, by satellite. All stations have the key satellite_count."""
+        self._trained_epochs: set[int] = set()
+        self._unsent_reports: dict[tuple[int, int], RecordArray] = {}
+        deliveries, columns = [], ("satellite", "satellite", "source")
+        for result in results:
+            self._findings.merge_findings(result.findings)
+            for table, rows, column in zip(self._activities, result.activity, columns, strict=True):
+                table.append_rows(rows, np.minimum(rows[column], self._log.satellite_count))
+            self._overlaps.add_terms(result.activity.transmissions)
+            self._trained_epochs.update(np.unique(result.activity.computations["epoch"]).tolist())
+            self._unsent_reports |= result.unsent_reports
+            deliveries.append(result.deliveries)
+        for table in self._activities:
+            table.flush_rows()
+        self._deliveries = concatenate_rows(deliveries, DELIVERY)
 
     def check_all(
-        self,
-        terms: Sequence[Term],
-        verified: Inventory,
-        inventories: list[Recovered],
-        max_worker_count: int,
+        self, terms: Sequence[Term], verified: Inventory, inventories: list[Recovered]
     ) -> DebitSummary:
         """Check the satellites in workers, and meanwhile what concerns several nodes.
 
         inventories holds what the run itself found in the stores at its end.
         """
         log, history, findings = self._log, self._history, self._findings
-        contacts, summaries = self._contacts, []
+        max_worker_count, summaries = self._max_worker_count, []
         budget = BudgetCheck(self._world, log, history, findings)
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(
             self._check_satellites, verified, {item.satellite: item for item in inventories}
         )
         with start_map(check_batch, batches, max_worker_count) as results:
-            check_leadership(log, terms, history, findings)
-            for name in log.models.list_lost_files():  # another host may have a copy
-                message = f"tensors/{name} is missing or damaged"
-                findings.add_missing_evidence(
-                    "tensor-file-lost", message, not history.is_single_host
-                )
-            self._leases.check_entries()
-            StepCheck(log, history, findings).check_rounds(set(self._intervals["epoch"].tolist()))
-            rates = self._world.tiles_per_s
-            check_processors(self._scenario, log, self._intervals, self._steps, rates, findings)
-            check_repeats(log, history, findings)
-            check_parcel_repeats(history, len(terms), findings)
-            min_participation = self._scenario.training.min_contributor_share
-            true_rates, trainings = self._rates, self._trainings
-            check_contributions(
-                log, history, trainings, rates, true_rates, min_participation, findings
-            )
-            check_links(
-                log, history, self._traffic, self._bundles.parcels, contacts, true_rates, findings
-            )
-            check_measured_rates(log, history, true_rates, findings)
-            self._bursts.check_run(history, self._bundles, contacts)
-            check_charges(self._scenario, log, self._traffic, contacts, findings)
-            check_training_charges(self._scenario, log, rates, findings)
-            check_stages(log, history, findings)
-            check_preinstalled_weights(log, self._scenario.training.preinstalled, findings)
-            self._check_routes(contacts)
-            self._energy.check_receivers(self._ownership.handoffs, findings)
-            self._energy.check_totals(findings)
+            self._check_log(terms)
             budget.check_charges()
             for batch_findings, summary in results:
                 findings.merge_findings(batch_findings)
@@ -155,7 +156,7 @@ class Replay:
         return total
 
     def compute_charged_margin(self) -> float:
-        return self._energy.compute_charged_margin(self._mission_time_s)
+        return self._energy.compute_charged_margin(self._mission_time_s, self._max_worker_count)
 
     def compute_margin_bounds(
         self, replicated: list[LoadDebited], satellites: IntArray
@@ -165,17 +166,40 @@ class Replay:
             return np.full(len(satellites), -np.inf)
         return self._energy.compute_margin_bounds(satellites, replicated, self._mission_time_s)
 
-    def _check_routes(self, contacts: RecordArray) -> None:
-        routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
-        causality = CausalityCheck(self._log, self._traffic, contacts, routes)
-        causality.check_order(self._intervals, self._findings)
-        routes.check_updates()
-        FailureCheck(self._log, self._traffic, routes, self._findings).check_commits()
-        transfers = TransferCheck(self._log, self._history, self._traffic, routes, self._findings)
-        transfers.check_routes(8 * self._scenario.data.tile_bytes)
-        transfers.check_chunks(8 * self._scenario.data.tile_bytes)
-        is_admitted = self._energy.admissions == Admission.ALL
-        transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
+    def _check_log(self, terms: Sequence[Term]) -> None:
+        scenario, log, history, findings = self._scenario, self._log, self._history, self._findings
+        check_leadership(log, terms, history, findings)
+        for name in log.models.list_lost_files():  # another host may have a copy
+            message = f"tensors/{name} is missing or damaged"
+            findings.add_missing_evidence("tensor-file-lost", message, not history.is_single_host)
+        self._leases.check_entries()
+        StepCheck(log, history, findings).check_rounds(self._trained_epochs)
+        check_processors(scenario, log, self._steps, self._world.tiles_per_s, findings)
+        check_parcel_repeats(history, len(terms), findings)
+        ground = log.satellite_count
+        self._overlaps.check_sender(ground, self._read_activity(ground).transmissions, findings)
+        check_measured_rates(log, history, self._rates, findings)
+        self._bursts.check_run(history, self._bundles, self._contacts)
+        check_training_charges(scenario, log, self._world.tiles_per_s, findings)
+        self._spool.release_pages()
+        check_ground_times(scenario, log, self._contacts, findings)
+        check_stages(log, history, findings)
+        check_preinstalled_weights(log, scenario.training.preinstalled, findings)
+        FailureCheck(log, history, self._unsent_reports, findings).check_commits()
+        handoffs, times, admissions = (
+            self._ownership.handoffs,
+            self._windows.times,
+            self._windows.admissions,
+        )
+        check_handoffs(log, history, times, handoffs, self._deliveries, admissions, findings)
+        self._spool.release_pages()
+        findings.counts["round_count"] = log.head.round_count
+        findings.counts["message_count"] = history.sent.row_count
+        if fault_ids := {link_fault.fault.fault_id for link_fault in history.link_faults}:
+            findings.counts["link_fault_count"] = len(fault_ids)
+
+    def _read_activity(self, node: int) -> Activity:
+        return Activity(*(table.select_key(node) for table in self._activities))
 
     def _check_satellites(
         self, verified: Inventory, inventories: dict[int, Recovered], satellites: range
@@ -190,14 +214,22 @@ class Replay:
             has_faults,
             self._scenario.training.preinstalled,
         )
-        computations = np.concatenate((self._intervals, self._debited_steps))
-        actions = self._energy.list_actions(satellites, computations)
         end_s, summaries = self._mission_time_s, []
-        for satellite, own_actions in zip(satellites, actions, strict=True):
+        for satellite in satellites:
+            activity = self._read_activity(satellite)
+            self._overlaps.check_sender(satellite, activity.transmissions, findings)
+            intervals, debited_intervals = (
+                concatenate_rows(
+                    [activity.computations, rows[rows["satellite"] == satellite]], INTERVAL
+                )
+                for rows in (self._steps, self._debited_steps)
+            )
+            check_processor_overlaps(intervals, findings)
+            activity = activity._replace(computations=debited_intervals)
             capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes
             custody = Custody(satellite, capacity, context, findings)
             debits = custody.replay_events()
-            battery = self._energy.check_battery(satellite, debits, own_actions, end_s, findings)
+            battery = self._energy.check_battery(satellite, debits, activity, end_s, findings)
             summaries.append(battery)
             custody.check_commits()
             if satellite in verified.stores or history.is_single_host:

@@ -4,12 +4,19 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
+
+
+def describe_hop(hop: np.void, epoch: int) -> str:
+    return (
+        f"epoch {epoch}: the {HopKind(hop['kind']).name} hop from node {hop['source']} to node "
+        f"{hop['target']} at {hop['start_s']} s"
+    )
 
 
 class RouteCheck:
@@ -45,21 +52,27 @@ class RouteCheck:
             self._findings.add_missing_evidence(code, message, self._history.has_gap(source, epoch))
 
     def describe_hop(self, index: int) -> str:
-        hop = self._hops[index]
-        return (
-            f"epoch {self._epochs[index]}: the {HopKind(hop['kind']).name} hop from node "
-            f"{hop['source']} to node {hop['target']} at {hop['start_s']} s"
-        )
+        return describe_hop(self._hops[index], self._epochs[index])
+
+    def list_unsent_reports(self) -> dict[tuple[int, int], RecordArray]:
+        """Return, by (epoch, attempt), the HOP rows of the reports that were not sent in full."""
+        traffic, reports = self._traffic, {}
+        for plan, indices in zip(traffic.plans, self.reduce_hops, strict=True):
+            indices = indices[indices >= 0]
+            if len(unsent := indices[~traffic.is_complete[indices]]):
+                reports[plan.epoch, plan.attempt] = self._hops[unsent]
+        return reports
 
     def check_updates(self) -> None:
         """Each committed contribution reached the leader in messages that can hold a sum."""
         traffic = self._traffic
         is_carried = traffic.is_loopback.copy()
         streams = traffic.streams
-        sizes = np.array([epoch.count_update_bytes() for epoch in self._log.epochs], np.int64)
+        epochs = [self._log.epochs[plan.epoch - 1] for plan in traffic.plans]
+        sizes = np.array([epoch.count_update_bytes() for epoch in epochs], np.int64)
         # Only tensor bytes are charged at the nominal size. Format version 1 did not count them.
-        versions = np.array([epoch.plans[0].format_version for epoch in self._log.epochs])
-        indices = self._epochs[streams["hop"]] - 1
+        versions = np.array([epoch.plans[0].format_version for epoch in epochs])
+        indices = traffic.hop_plans[streams["hop"]]
         byte_counts = np.where(
             versions[indices] == 1, streams["byte_count"], streams["tensor_byte_count"]
         )
@@ -67,11 +80,10 @@ class RouteCheck:
         is_carried[streams["hop"][is_large & streams["is_complete"]]] = True
         is_delivered = self._find_delivered(is_carried)
         is_possible = None
-        for epoch in self._log.epochs:
+        for epoch in traffic.epochs:
             if epoch.round is None:
                 continue
-            first = self._log.plans[epoch.number, 0].plan_index
-            attempts = slice(first, first + len(epoch.plans))
+            attempts = traffic.find_attempts(epoch.number)
             satellites = epoch.round.contributions["satellite"]
             for satellite in satellites[~is_delivered[attempts, satellites].any(axis=0)].tolist():
                 if is_possible is None:

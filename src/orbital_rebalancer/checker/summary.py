@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from functools import reduce
 from itertools import pairwise
 from statistics import fmean
 from typing import NamedTuple
@@ -10,6 +11,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.spool import ALL_KEYS
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
@@ -230,7 +232,7 @@ def _sum_later_hop_energy(
 
 def _find_missing_debits(log: LogReplay, history: History, commits: list[Commit]) -> BoolArray:
     """Return which satellites reported in one of commits without a Debited event for its epoch."""
-    debits = history.debits
+    debits = history.debits.select_rows(ALL_KEYS)
     debited_keys = debits["epoch"] * log.satellite_count + debits["satellite"]
     is_reported = np.reshape([commit.reported for commit in commits], (-1, log.satellite_count))
     epochs = np.array([commit.epoch for commit in commits], np.int64)
@@ -297,7 +299,9 @@ def check_summary(
     is_earlier_format = has_earlier_format(summary)
     moved_states = states if is_earlier_format else log.head.list_ancestors()
     moved_tile_count, tile_hop_count, restored_count = _count_moves(log, moved_states)
-    levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
+    levels_wh = reduce(
+        np.minimum, (commit.min_levels_wh for commit in commits), log.genesis.levels_wh
+    )
     # It also counted in full a surplus epoch that began before mission_time_s.
     result_epochs = {commit.epoch for commit in commits}
     shares = {
@@ -337,7 +341,7 @@ def check_summary(
         and math.isclose(stated_bits, expected["moved_bits"])
     ):
         expected["moved_bits"] = _count_tile_hops(log, moved_states) * 8 * scenario.data.tile_bytes
-    margins_wh = levels_wh.min(axis=0) - world.reserve_wh
+    margins_wh = levels_wh - world.reserve_wh
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]

@@ -1,11 +1,14 @@
 """Checks that every fragment of a handed-off tile crossed a whole route before its receipt."""
 
 from collections import defaultdict
+from functools import lru_cache
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, Ranges, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.spool import concatenate_rows
 from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
@@ -13,16 +16,44 @@ from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Handoff
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.tile_set import TileSet
-from orbital_rebalancer.checker.traffic import Traffic, report_rows
+from orbital_rebalancer.checker.traffic import Traffic, find_plans, report_rows
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, SPAN, TRANSFER, HopKind
+from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.transfers import ROW_BITS, get_spans
 
 MAX_CHUNK_HEADER_BYTES = 256
 """The framing of a chunk of tiles, which their nominal size includes."""
+DELIVERY = np.dtype(
+    [(name, "q") for name in ("transfer_id", "plan_index", "row", "first", "low", "high")]
+    + [("first_arrival_s", "d"), ("pace_s", "d")]
+)
+"""The whole route of a span, which starts at the fragment first, carried the offsets [low, high).
+
+The span is a row of the plan at plan_index in the log. If it delivered nothing, its range is empty.
+"""
+
+
+class PlanTimes:
+    """The epoch, start_s and deadline_s of every plan of the log."""
+
+    def __init__(self, log: LogReplay) -> None:
+        self.plans = [logged.plan for logged in log.plans.values()]
+        self.epochs = np.array([plan.epoch for plan in self.plans], np.int64)
+        bounds_s = [(plan.schedule.start_s, plan.schedule.deadline_s) for plan in self.plans]
+        self.bounds_s = np.reshape(bounds_s, (-1, 2))
+
+    def has_gap(self, history: History, plan_index: int, hops: RecordArray, end: str) -> bool:
+        """Whether events of the node at end may be lost in an epoch of one of a plan's hops."""
+        stops = self.bounds_s[:, 0].searchsorted(hops["end_s"])
+        return any(
+            history.has_gap(node, epoch)
+            for node, stop in zip(hops[end].tolist(), stops, strict=True)
+            for epoch in self.epochs[plan_index:stop].tolist()
+        )
 
 
 class TransferCheck:
-    """Spans are numbered through all plans. A hop's offsets count the fragments of its span."""
+    """Spans are numbered through the window. A hop's offsets count the fragments of its span."""
 
     def __init__(
         self,
@@ -30,14 +61,14 @@ class TransferCheck:
         history: History,
         traffic: Traffic,
         routes: RouteCheck,
+        times: PlanTimes,
         findings: Findings,
     ) -> None:
         self._log, self._history, self._traffic = log, history, traffic
         self._routes, self._findings = routes, findings
-        plans = [logged.plan for logged in log.plans.values()]
-        self._bounds_s = np.array([(p.schedule.start_s, p.schedule.deadline_s) for p in plans])
-        self._transfers = _join_tables([plan.schedule.transfers for plan in plans], TRANSFER)
-        self._spans = _join_tables([get_spans(plan.schedule, plan.epoch) for plan in plans], SPAN)
+        self._times = times
+        spans = [get_spans(plan.schedule, plan.epoch) for plan in traffic.plans]
+        self._spans = concatenate_rows(spans, SPAN)
         self._indices = np.flatnonzero(traffic.hops["kind"] == HopKind.TILES)
         """Of the TILES hops in traffic.hops. Positions in this array number them here."""
         self._hops, self._hop_plans = traffic.hops[self._indices], traffic.hop_plans[self._indices]
@@ -51,16 +82,28 @@ class TransferCheck:
     def check_routes(self, tile_bits: float) -> None:
         """Each span has a route from its transfer's source to its target, charged at its size."""
         hops, spans, report = self._hops, self._hop_spans, self._routes.report_hops
-        epochs, rows = np.divmod(self._spans["transfer_id"][spans], 1 << ROW_BITS)
-        openers = self._traffic.transfer_offsets[self._traffic.find_plans(epochs, 0)] + rows
-        transfers, ground = self._transfers.take(openers, mode="clip"), self._log.satellite_count
+        ground = self._log.satellite_count
+        transfers, is_unopened = self._find_transfers(self._spans["transfer_id"][spans])
         is_first, is_last = np.diff(spans, prepend=-1) != 0, np.diff(spans, append=-1) != 0
         sources = np.where(is_first, transfers["source"], np.roll(hops["target"], 1))
         is_broken = np.minimum(hops["source"], ground) != np.minimum(sources, ground)
-        is_broken |= (openers > spans) | (is_last & (hops["target"] != transfers["target"]))
+        is_broken |= is_unopened | (is_last & (hops["target"] != transfers["target"]))
         report("broken-route", self._indices[is_broken], "does not continue its route")
         is_wrong = ~np.isclose(hops["bits"], self._sizes * tile_bits / FRAGMENT_COUNT, 1e-9, 0)
         report("wrong-nominal-size", self._indices[is_wrong], "has another size than its span")
+
+    def _find_transfers(self, transfer_ids: IntArray) -> tuple[RecordArray, BoolArray]:
+        """Return each hop's TRANSFER row, and whether neither its span nor an earlier opens it."""
+        transfers, is_unopened = np.zeros(len(self._hops), TRANSFER), np.ones(len(self._hops), bool)
+        epochs, rows = np.divmod(transfer_ids, 1 << ROW_BITS)
+        plan_indices = self._traffic.first_plan_index + self._hop_plans
+        for epoch in np.unique(epochs).tolist():
+            if logged := self._log.plans.get((epoch, 0)):
+                table = logged.plan.schedule.transfers
+                is_opened = (epochs == epoch) & (rows < len(table))
+                is_opened &= plan_indices >= logged.plan_index + (rows > self._hops["transfer"])
+                transfers[is_opened], is_unopened[is_opened] = table[rows[is_opened]], False
+        return transfers, is_unopened
 
     def check_chunks(self, tile_bits: float) -> None:
         """A chunk has its hop's pace and lies in its epoch, and a relay forwards what arrived."""
@@ -77,8 +120,8 @@ class TransferCheck:
         excess = sent["byte_count"] - sent["bits"] / tile_bits * self._log.genesis.record_byte_count
         is_wrong = (excess <= 0) | (excess > MAX_CHUNK_HEADER_BYTES)
         report_rows(findings, "implausible-byte-count", sent, is_wrong, "does not fit its payload")
-        plans = self._traffic.find_plans(sent["epoch"], sent["attempt"])
-        start_s, end_s = (self._bounds_s[plans] + (-TIME_TOLERANCE_S, TIME_TOLERANCE_S)).T
+        plans = find_plans(self._times.epochs, sent["epoch"], sent["attempt"])
+        start_s, end_s = (self._times.bounds_s[plans] + (-TIME_TOLERANCE_S, TIME_TOLERANCE_S)).T
         is_wrong = (plans < 0) | (sent["end_s"] < start_s) | (sent["end_s"] > end_s)
         report_rows(findings, "unplanned-traffic", sent, is_wrong, "is outside its epoch")
 
@@ -100,59 +143,30 @@ class TransferCheck:
             ):
                 hop = self._routes.describe_hop(self._indices[position])
                 message = f"{hop} carried fewer tiles than its relay forwarded"
-                findings.add_missing_evidence(
-                    "causality", message, self._has_gap([position], "source")
+                plan_index = self._traffic.first_plan_index + self._hop_plans[position]
+                is_in_gap = self._times.has_gap(
+                    self._history, plan_index, self._hops[[position]], "source"
                 )
+                findings.add_missing_evidence("causality", message, is_in_gap)
 
-    def check_handoffs(
-        self, handoffs: list[Handoff], light_s: FloatArray, is_admitted: BoolArray
-    ) -> None:
-        """light_s is per hop. is_admitted[plan, satellite] tells who debited their transfers."""
-        spans_by_id = defaultdict(list)
-        for (transfer_id, first, *_), bounds in zip(
-            self._spans.tolist(), pairwise(self._first_hops), strict=True
-        ):
-            if route := range(*bounds):
-                spans_by_id[transfer_id].append((first, route))
-        reports_s, hops = self._find_report_times(), self._hops
-        first_arrivals_s = hops["start_s"] + light_s[self._indices]
-        paces_s = (hops["end_s"] - hops["start_s"]) / np.maximum(self._sizes, 1)
-        for handoff in handoffs:
-            required = [(handoff.first * FRAGMENT_COUNT, handoff.stop * FRAGMENT_COUNT)]
-            delivered, arrived = TileSet(), TileSet()
-            spans = spans_by_id[(handoff.plan_epoch << ROW_BITS) + handoff.transfer]
-            for first, route in spans:
-                last, ranges = route[-1], self._list_delivered(route)
-                if first == 0 or is_admitted[self._hop_plans[last], handoff.target]:
-                    wait_s = reports_s[handoff.epoch, handoff.target] - first_arrivals_s[last]
-                    stop = int(np.ceil(wait_s / paces_s[last]))
-                    delivered.add((first + low, first + high) for low, high in ranges)
-                    arrived.add((first + low, first + min(high, stop)) for low, high in ranges)
-            subject = (
-                f"epoch {handoff.epoch}: transfer {handoff.transfer} of epoch {handoff.plan_epoch}"
-            )
-            if not spans:
-                self._findings.add_violation("broken-route", f"{subject} has no hops")
-            elif delivered.find_absent(required):
-                positions = [position for _, route in spans for position in route]
-                self._findings.add_missing_evidence(
-                    "handoff-not-sent",
-                    f"{subject} hands off tiles that its routes did not carry",
-                    self._has_gap(positions, "source") or self._has_gap(positions, "target"),
-                )
-            elif arrived.find_absent(required):
-                message = f"{subject} hands off tiles that arrived after their receipt had left"
-                self._findings.add_violation("causality", message)
-
-    def _find_report_times(self) -> FloatArray:
-        """Return, per epoch and satellite, the start of its last REDUCE hop."""
-        traffic = self._traffic
-        is_report = traffic.hops["kind"] == HopKind.REDUCE
-        epochs = traffic.plan_epochs[traffic.hop_plans[is_report]]
-        times_s = np.zeros((len(self._log.epochs) + 1, traffic.node_count))
-        reports = traffic.hops[is_report]
-        np.maximum.at(times_s, (epochs, reports["source"]), reports["start_s"])
-        return times_s
+    def list_deliveries(self, light_s: FloatArray) -> RecordArray:
+        """After check_chunks, return the DELIVERY rows. light_s is per hop of the window."""
+        ranges = [
+            (span, route[-1], *bounds)
+            for span, route in enumerate(range(*pair) for pair in pairwise(self._first_hops))
+            if route
+            for bounds in self._list_delivered(route) or [(0, 0)]
+        ]
+        rows = np.empty(len(ranges), DELIVERY)
+        spans, lasts, rows["low"], rows["high"] = np.array(ranges, np.int64).reshape(-1, 4).T
+        hops = self._hops[lasts]
+        for name in "transfer_id", "first":
+            rows[name] = self._spans[name][spans]
+        rows["plan_index"] = self._traffic.first_plan_index + self._hop_plans[lasts]
+        rows["row"] = hops["transfer"]
+        rows["first_arrival_s"] = hops["start_s"] + light_s[self._indices[lasts]]
+        rows["pace_s"] = (hops["end_s"] - hops["start_s"]) / np.maximum(self._sizes[lasts], 1)
+        return rows
 
     def _list_carried(self, position: int) -> Ranges:
         if self._is_complete[position]:
@@ -166,18 +180,56 @@ class TransferCheck:
                 ranges = self._carried[position].find_present(ranges)
         return ranges
 
-    def _has_gap(self, positions: list[int], end: str) -> bool:
-        """Whether events of the node at end may be lost in an epoch of one of the hops."""
-        plan_epochs, hops = self._traffic.plan_epochs, self._hops[positions]
-        last_plans = self._bounds_s[:, 0].searchsorted(hops["end_s"])
-        return any(
-            self._history.has_gap(node, epoch)
-            for node, first, stop in zip(
-                hops[end].tolist(), self._hop_plans[positions], last_plans, strict=True
-            )
-            for epoch in plan_epochs[first:stop].tolist()
+
+def check_handoffs(
+    log: LogReplay,
+    history: History,
+    times: PlanTimes,
+    handoffs: list[Handoff],
+    deliveries: RecordArray,
+    admissions: NDArray[np.int8],
+    findings: Findings,
+) -> None:
+    """deliveries has the DELIVERY rows of all windows. admissions is per plan and satellite."""
+
+    @lru_cache(1)
+    def find_report_times(epoch: int) -> FloatArray:
+        """Return, per node, the start of its last REDUCE hop."""
+        times_s = np.zeros(len(log.genesis.node_names))
+        for plan in log.epochs[epoch - 1].plans:
+            reports = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.REDUCE]
+            np.maximum.at(times_s, reports["source"], reports["start_s"])
+        return times_s
+
+    def has_gap(plan_index: int, row: int) -> bool:
+        hops = times.plans[plan_index].schedule.select_tile_hops()
+        hops = hops[hops["transfer"] == row]
+        return any(times.has_gap(history, plan_index, hops, end) for end in ("source", "target"))
+
+    order = deliveries["transfer_id"].argsort(kind="stable")
+    sorted_ids = deliveries["transfer_id"][order]
+    ids = np.array([(item.plan_epoch << ROW_BITS) + item.transfer for item in handoffs], np.int64)
+    for handoff, start, end in zip(
+        handoffs, sorted_ids.searchsorted(ids), sorted_ids.searchsorted(ids, "right"), strict=True
+    ):
+        required = [(handoff.first * FRAGMENT_COUNT, handoff.stop * FRAGMENT_COUNT)]
+        delivered, arrived, rows = TileSet(), TileSet(), deliveries.take(order[start:end]).tolist()
+        for _, plan_index, _, first, low, high, first_arrival_s, pace_s in rows:
+            if first == 0 or admissions[plan_index, handoff.target] == Admission.ALL:
+                wait_s = find_report_times(handoff.epoch)[handoff.target] - first_arrival_s
+                delivered.add([(first + low, first + high)])
+                arrived.add([(first + low, first + min(high, int(np.ceil(wait_s / pace_s))))])
+        subject = (
+            f"epoch {handoff.epoch}: transfer {handoff.transfer} of epoch {handoff.plan_epoch}"
         )
-
-
-def _join_tables(tables: list[RecordArray], row_type: np.dtype[np.void]) -> RecordArray:
-    return np.frombuffer(b"".join(table.tobytes() for table in tables), row_type)
+        if not rows:
+            findings.add_violation("broken-route", f"{subject} has no hops")
+        elif delivered.find_absent(required):
+            findings.add_missing_evidence(
+                "handoff-not-sent",
+                f"{subject} hands off tiles that its routes did not carry",
+                any(has_gap(*row[1:3]) for row in rows),
+            )
+        elif arrived.find_absent(required):
+            message = f"{subject} hands off tiles that arrived after their receipt had left"
+            findings.add_violation("causality", message)
