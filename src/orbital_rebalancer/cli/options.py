@@ -33,7 +33,7 @@ PolicyOption = Annotated[
         "--policy",
         metavar="POLICY",
         help="planned, none, full, full-first, fraction:F, floor:N, nearest-balanced, free, "
-        "table:FILE or package.module:name.",
+        "downlink, table:FILE or package.module:name.",
     ),
 ]
 SeedOption = Annotated[int | None, typer.Option("--seed", help="Override the scenario's seed.")]

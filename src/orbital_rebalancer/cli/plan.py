@@ -154,7 +154,7 @@ def _print_time_use(report: dict[str, Any]) -> None:
     )
     print(f"\nWhere the mission time goes: {', '.join(parts)}.")
     ground_s, time_s = report["ground_training_s"], report["predicted_mission_time_s"]
-    if ground_s is not None and (time_s is None or ground_s < time_s):
+    if ground_s is not None and (time_s is None or ground_s < time_s - 1e-6):
         print(
             "Training on the ground would be sooner: downlinking enough tiles and training there "
             f"takes about {_format_seconds(ground_s)}."

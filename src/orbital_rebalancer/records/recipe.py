@@ -71,6 +71,8 @@ class Recipe(
     """Whether every sample is flipped and rotated at random."""
     shifts: bool = False
     """Whether every sample is also shifted at random, by at most one pixel along each axis."""
+    color_jitter: float = 0.0
+    """The standard deviation of a random change of each sample's brightness, as a share of it."""
     replay_share: float = 0.0
     """Share of a satellite's samples that repeat a tile on which the model had a high error."""
     whitening_power: float = 0.0

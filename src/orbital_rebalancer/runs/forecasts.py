@@ -29,6 +29,7 @@ from orbital_rebalancer.runs.fingerprint import describe_settings, hash_product_
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.outputs import read_json, write_json
 from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 
 if TYPE_CHECKING:
@@ -97,12 +98,12 @@ def load_forecast_values(
     """
 
     def compute_summary() -> _Values:
-        from orbital_rebalancer.planning.forecast import forecast_run
+        from orbital_rebalancer.planning.ground.choice import forecast_job
 
         retain_heap()
         gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
         planner = prepared or Planner(scenario, world, label_counts, class_names, profile)
-        return select_values(forecast_run(planner, **options))
+        return select_values(forecast_job(planner, **options))
 
     if _has_user_code(scenario):
         return compute_summary()  # The user's code may read anything.
@@ -143,6 +144,18 @@ def _has_user_code(scenario: Scenario) -> bool:
     return any(map(is_import_path, names))
 
 
+def predict_ground_training(inputs: Inputs, profile: JobProfile) -> float | None:
+    """Return the mission time of the policy downlink, or without its rate a rough estimate."""
+    scenario, job = inputs.scenario, (inputs.world, inputs.label_counts)
+    if scenario.ground.tiles_per_s is None:
+        return estimate_ground_training(scenario, *job, profile)
+    scenario = apply_overrides(scenario, {"planner.policy": "downlink"}, validate=False)
+    with suppress(InfeasibleError):
+        forecast = load_forecast(scenario, *job, inputs.class_names, profile)
+        return forecast.mission_time_s if forecast.reaches_target else None
+    return None
+
+
 def write_forecast(
     inputs: Inputs, directory: RunDirectory, prepared: Planner | None = None
 ) -> None:
@@ -153,7 +166,7 @@ def write_forecast(
         scenario, world, label_counts, inputs.class_names, profile, prepared=prepared
     )
     values = {
-        "ground_training_s": estimate_ground_training(scenario, world, label_counts, profile),
+        "ground_training_s": predict_ground_training(inputs, profile),
         "limits": get_stopping_limits(scenario.training),
     }
     write_json(directory.forecast, msgspec.structs.asdict(forecast) | values)

@@ -5,15 +5,16 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.planning.explain import PlanExplanation, explain_plan
+from orbital_rebalancer.planning.explain import PlanExplanation
 from orbital_rebalancer.planning.forecast import Forecast
+from orbital_rebalancer.planning.ground.choice import explain_job
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES, write_move_table
-from orbital_rebalancer.prediction.ground_training import estimate_ground_training
-from orbital_rebalancer.runs.forecasts import load_forecast_values
+from orbital_rebalancer.runs.forecasts import load_forecast_values, predict_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
 from orbital_rebalancer.runs.outputs import format_json, parse_json
@@ -46,19 +47,22 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     explanation = _explain_with_timeouts(planner)
     obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
-    chosen = explanation.forecasts["none" if obstacle else policy]
+    chosen = explanation.forecasts.get("none") if obstacle else None
+    chosen = chosen or explanation.forecasts[policy]
     if moves_path is not None:
+        if (chosen.moves["target"] >= inputs.world.satellite_count).any():
+            raise InputError(
+                "the plan sends its tiles to the ground, and a table of moves holds only moves "
+                "between satellites. Execute it with: run --policy downlink"
+            )
         with write_output(moves_path, "plan") as temporary_path:
             write_move_table(
                 temporary_path, chosen.moves, inputs.satellite_names, inputs.class_names
             )
     forecasts = [
         _describe_forecast(name, forecast) | (UNREACHABLE_FORECAST if obstacle else {})
-        for name, forecast in {
-            policy: chosen,
-            "none": explanation.forecasts["none"],
-            "full": explanation.forecasts["full"],
-        }.items()
+        for name in dict.fromkeys((policy, "none", "full", "downlink"))
+        if (forecast := chosen if name == policy else explanation.forecasts.get(name))
     ]
     return {
         **_describe_chosen_forecast(inputs, chosen),
@@ -99,9 +103,7 @@ def _describe_chosen_forecast(inputs: Inputs, forecast: Forecast) -> dict[str, A
         **(UNREACHABLE_FORECAST if obstacle else {}),
         "reason": obstacle or forecast.stop_reason,
         "limit": "target" if obstacle else forecast.limit,
-        "ground_training_s": estimate_ground_training(
-            inputs.scenario, inputs.world, inputs.label_counts, inputs.profile
-        ),
+        "ground_training_s": predict_ground_training(inputs, inputs.profile),
     }
 
 
@@ -109,11 +111,11 @@ def _explain_with_timeouts(planner: Planner) -> PlanExplanation:
     """Run a custom policy or predictor in a worker, which is ended if a call does not return."""
     settings = planner.scenario.planner
     if not any(map(is_import_path, (settings.policy, settings.predictor))):
-        return explain_plan(planner)
+        return explain_job(planner)
 
     def explain_and_flush() -> PlanExplanation:
         try:
-            return explain_plan(planner)
+            return explain_job(planner)
         finally:
             sys.stdout.flush()  # The user's code may print, and a worker exits without a flush.
 

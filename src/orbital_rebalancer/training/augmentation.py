@@ -1,4 +1,4 @@
-"""Random flips, rotations, shifts and crops, which make a repeated tile a new sample."""
+"""Random flips, rotations, shifts, crops and colors, which make a repeated tile a new sample."""
 
 from functools import cache
 
@@ -8,6 +8,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.datasets.spec import TileSpec
+
+BAND_JITTER_RATIO = 0.4
 
 
 @cache
@@ -36,6 +38,19 @@ def shift_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) -
     windows = sliding_window_view(padded, (3, 3), (1, 2))
     rows, columns = rng.integers(3, size=(2, len(tiles)))
     return spec.from_images(windows[np.arange(len(tiles)), ..., rows, columns])
+
+
+def jitter_colors(
+    spec: TileSpec, tiles: ByteArray, scale: float, rng: np.random.Generator
+) -> ByteArray:
+    """Scale each tile's mean brightness at random, and less so each band's. Keep its texture."""
+    pixels = (
+        tiles.reshape(len(tiles), -1, spec.band_count).transpose(0, 2, 1).astype(np.float32, "C")
+    )
+    noise = rng.normal(size=(len(tiles), 1, 1))
+    noise = noise + BAND_JITTER_RATIO * rng.normal(size=(len(tiles), spec.band_count, 1))
+    pixels += np.rint(scale * noise * pixels.mean(2, keepdims=True)).astype(np.float32)
+    return pixels.clip(0, 255).astype(np.uint8).transpose(0, 2, 1).reshape(tiles.shape)
 
 
 @cache

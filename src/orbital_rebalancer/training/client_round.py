@@ -14,7 +14,12 @@ from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
-from orbital_rebalancer.training.augmentation import crop_randomly, orient_randomly, shift_randomly
+from orbital_rebalancer.training.augmentation import (
+    crop_randomly,
+    jitter_colors,
+    orient_randomly,
+    shift_randomly,
+)
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
 from orbital_rebalancer.training.components import decode_broadcast, get_components
 from orbital_rebalancer.training.corruption import flip_bit, remove_outlier
@@ -148,6 +153,8 @@ class ClientRound:
         tiles, labels, rng, _, flip_seed = inputs
         if self._recipe.shifts:
             tiles = shift_randomly(self._tile_spec, tiles, rng)
+        if self._recipe.color_jitter:
+            tiles = jitter_colors(self._tile_spec, tiles, self._recipe.color_jitter, rng)
         if (crop_size := self._model.spec.tile_size) < self._tile_spec.tile_size:
             tiles = crop_randomly(self._tile_spec, tiles, crop_size, rng)
         if self._recipe.augments:

@@ -1,0 +1,139 @@
+"""Predicts a job that trains on the ground, by running its planner without a cluster."""
+
+import math
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.planning.forecast import MIN_INTERVAL_RATIO, Forecast, Phase
+from orbital_rebalancer.planning.ground.planner import GroundPlanner
+from orbital_rebalancer.planning.lease_energy import LeaseEnergy
+from orbital_rebalancer.planning.move_details import describe_transfers
+from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
+from orbital_rebalancer.prediction.placements import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
+from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
+from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
+
+MAX_EPOCH_COUNT = 600
+"""After these epochs, tiles and samples are assumed to go on at their mean rates."""
+MAX_TIME_RATIO = 1e6
+JITTER_TILE_RATIO = 1.0
+"""With color jitter, a tile is worth this many of the predictor's."""
+
+
+class GroundRollout:
+    """The schedules of a run without faults, up to the predicted target."""
+
+    def __init__(self, planner: GroundPlanner, initial_counts: IntArray, search_s: float) -> None:
+        self._planner, self._search_s, self._tile_counts = planner, search_s, initial_counts.sum(0)
+        self.recipe = planner.rounds.get_final_recipe()
+        self._predictor = build_predictor(planner.scenario, planner.profile, self.recipe)
+        self.snapshot = build_initial_snapshot(planner.world, initial_counts)
+        self._schedules: list[Schedule] = []
+        self._sample_count = 0
+        self._error: InfeasibleError | None = None
+
+    def _predict_progress(self, time_ratio: float = 1.0) -> float:
+        """Return the samples over those that the target needs, after time_ratio times as long."""
+        if (counts := self.snapshot.ground_counts) is None or not self._sample_count:
+            return 0.0
+        held_counts: FloatArray = np.minimum(
+            self._limit_ratio(time_ratio) * counts, self._tile_counts
+        )
+        total = min(self._planner.rounds.choose_sample_count(0), held_counts.sum())
+        held_counts *= JITTER_TILE_RATIO
+        round_count = predict_held_rounds(self._predictor, held_counts[None], total, "quota")
+        return float(time_ratio * self._sample_count / (total * round_count))
+
+    def _limit_ratio(self, time_ratio: float) -> float:
+        """Return the growth of the downlinked tiles that training.energy_budget_wh pays for."""
+        budget_wh = self._planner.scenario.training.energy_budget_wh or math.inf
+        return min(time_ratio, budget_wh / max(self.snapshot.spent_wh, 1e-9))
+
+    def advance(self, end_s: float = math.inf) -> None:
+        """Schedule epochs until the target, the horizon or end_s, or until MAX_EPOCH_COUNT."""
+        planner = self._planner
+        end_s = min(end_s, planner.scenario.training.horizon_s)
+        while self.snapshot.time_s < end_s and not self._error and self._predict_progress() < 1:
+            if len(self._schedules) >= MAX_EPOCH_COUNT * (1 if self._sample_count else 4):
+                return
+            try:
+                schedule = planner.schedule_epoch(self.snapshot, self._search_s)
+            except InfeasibleError as error:
+                self._error = error
+                return
+            self._schedules.append(schedule)
+            self.snapshot = advance_snapshot(self.snapshot, schedule, planner.world)
+            self._sample_count += int(schedule.get_trainer_counts().sum())
+
+    def predict_arrival(self) -> float:
+        """Return when the ground has the finished model, even if that is after the horizon."""
+        if self._predict_progress() >= 1:
+            return self.snapshot.time_s
+        if self._error or self._predict_progress(high := MAX_TIME_RATIO) < 1:
+            return math.inf
+        low = 1.0
+        while high > 1.001 * low:
+            middle = math.sqrt(low * high)
+            low, high = (middle, high) if self._predict_progress(middle) < 1 else (low, middle)
+        return high * self.snapshot.time_s
+
+    def build_forecast(self, has_details: bool = False) -> Forecast:
+        """Complete the roll-out. Raise InfeasibleError if the job cannot start."""
+        self.advance()
+        final, schedules, world = self.snapshot, self._schedules, self._planner.world
+        if self._error and not schedules:
+            raise self._error
+        training, time_s = self._planner.scenario.training, self.predict_arrival()
+        end_s = min(time_s, final.time_s if self._error else training.horizon_s)
+        stop_reason = self._planner.profile.unreachable_reason
+        if self._error:
+            stop_reason = stop_reason or f"the run is predicted to stop early: {self._error}"
+        elif time_s > end_s and not stop_reason:
+            stop_reason = f"the target is not predicted within training.horizon_s = {end_s:g}"
+        _, *shares = estimate_remaining_progress(self._predictor, ProgressState())
+        spread = max(math.sqrt(shares[1] / shares[0]), MIN_INTERVAL_RATIO)
+        time_ratio, tile_count = end_s / final.time_s, int(self._tile_counts.sum())
+        downlinked_count = 0 if final.ground_counts is None else int(final.ground_counts.sum())
+        tile_ratio = min(self._limit_ratio(time_ratio), tile_count / max(downlinked_count, 1))
+        hops = np.concatenate([schedule.select_tile_hops() for schedule in schedules])
+        moves = np.concatenate([np.zeros(0, TRANSFER), *(item.transfers for item in schedules)])
+        energy_wh = tile_ratio * self._sum_past_energy()
+        rounds = [schedule for schedule in schedules if schedule.has_round]
+        round_count, contacts = round(time_ratio * len(rounds)), world.contacts.rows
+        parts_s = np.sum([split_epoch_time(s, s.deadline_s, contacts) for s in schedules], 0)
+        time_use = TimeUse(*(time_ratio * parts_s).tolist())
+        return Forecast(
+            mission_time_s=end_s,
+            interval_s=(end_s / spread, min(end_s * spread, 1e9)),
+            reaches_target=not stop_reason,
+            stop_reason=stop_reason or "the target is predicted",
+            round_count=round_count,
+            samples_per_round=self._sample_count / max(len(rounds), 1),
+            trainers_per_round=1.0,
+            phases=tuple(Phase(self.recipe.algorithm, s.start_s, round_count) for s in rounds[:1]),
+            aggregator="ground",
+            moved_tile_count=round(tile_ratio * downlinked_count),
+            moved_share=tile_ratio * downlinked_count / max(tile_count, 1),
+            moved_bits=tile_ratio * float(hops["bits"][hops["end_s"] <= final.time_s].sum()),
+            energy_wh=energy_wh,
+            scheduled_wh=energy_wh,
+            lease_energy=LeaseEnergy(),
+            transfer_energy_wh=energy_wh,
+            moves=moves[moves["tile_count"] > 0],
+            move_details=describe_transfers(world, schedules if has_details else ()),
+            move_reasons=(),
+            final_counts=final.held_counts,
+            limit="diminishing returns" if 2 * time_use.arithmetic_s > end_s else "ground contacts",
+            time_use=time_use,
+        )
+
+    def _sum_past_energy(self) -> float:
+        """A plan is charged at once for hops that end after the roll-out."""
+        energy, snapshot = self._planner.world.energy, self.snapshot
+        loads = energy.build_loads(snapshot.open_transfers.hops, np.zeros(0, TRAINING))
+        return snapshot.spent_wh - float(energy.sum_later_energy(loads, snapshot.time_s).sum())

@@ -1,0 +1,140 @@
+"""Turns the committed state into the next epoch of a job that trains on the ground."""
+
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.ground.downlinks import DownlinkScheduler
+from orbital_rebalancer.planning.ground.rounds import RoundScheduler, TrainingProgress
+from orbital_rebalancer.planning.leadership import build_idle_schedule
+from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+from orbital_rebalancer.planning.scheduling.waiting import (
+    BACKOFF_SHARE,
+    MAX_WAIT_S,
+    MIN_WAIT_S,
+    require_ground_contacts,
+)
+from orbital_rebalancer.planning.snapshots import delay_snapshot
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+
+MIN_STOCK_S = 300.0
+"""The ground requests the tiles that it could draw in this time, or in the mission time so far."""
+MIN_RETRY_S = 5.0
+POLL_INTERVAL_S = 600.0
+"""While tiles are captured, a plan goes to every satellite in reach this often."""
+MIN_AWAITED_SHARE = 0.01
+"""An idle epoch lasts until the ground's tiles have grown by this share."""
+
+
+class GroundState(msgspec.Struct):
+    """Its encoding also decodes as a PlannerState, which then has its defaults."""
+
+    ground_progress: TrainingProgress | None = None
+    """None if the job trains in orbit."""
+    next_plan_s: float = 0.0
+    last_transfer_s: float = 0.0
+    next_poll_s: float = 0.0
+
+
+def decode_ground_state(snapshot: PlannerInput) -> GroundState:
+    data = snapshot.planner_state
+    return msgspec.msgpack.decode(data, type=GroundState) if data else GroundState()
+
+
+class GroundPlanner:
+    """An epoch has a round on the ground, a plan for the free downlinks, both or neither."""
+
+    def __init__(self, scenario: Scenario, world: World, profile: JobProfile) -> None:
+        self.scenario, self.world, self.profile = scenario, world, profile
+        self.rounds = RoundScheduler(scenario, profile)
+        self._downlinks = DownlinkScheduler(scenario, world)
+
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
+        """No satellite has an update to collect again."""
+
+    def schedule_epoch(self, snapshot: PlannerInput, search_s: float = 0.0) -> Schedule:
+        """Plan the next epoch, which begins with search_s of planning if it is the first."""
+        state, start_s = decode_ground_state(snapshot), snapshot.time_s
+        if (progress := state.ground_progress) is None:
+            progress = state.ground_progress = self.rounds.start_progress()
+            snapshot = delay_snapshot(snapshot, self.world, search_s) if search_s else snapshot
+        if snapshot.ground_counts is None or snapshot.time_s >= self.world.energy.end_s:
+            self._require_tiles(snapshot)
+        self.rounds.update_stage(snapshot, progress)
+        schedule = self._schedule_satellites(snapshot, state, progress)
+        if self.rounds.is_round_due(snapshot, progress):
+            ground_round, recipe, deadline_s = self.rounds.schedule_round(snapshot, progress)
+            schedule = schedule or build_idle_schedule(snapshot, deadline_s - snapshot.time_s)
+            deadline_s = max(deadline_s, schedule.deadline_s)
+            schedule = replace(
+                schedule, ground_round=ground_round, recipe=recipe, deadline_s=deadline_s
+            )
+        elif schedule is None:
+            schedule = build_idle_schedule(snapshot, self._choose_wait(snapshot, state, progress))
+        encoded_state = msgspec.msgpack.encode(state, enc_hook=float)  # for NumPy scalars
+        return replace(schedule, start_s=start_s, planner_state=encoded_state)
+
+    def _require_tiles(self, snapshot: PlannerInput) -> None:
+        if len(snapshot.open_transfers.hops) == 0 or snapshot.time_s >= self.world.energy.end_s:
+            require_ground_contacts(self.world, snapshot)
+        has_tiles = snapshot.held_counts.any() or snapshot.missing_counts.any()
+        if not (has_tiles or snapshot.captures is not None):
+            raise InfeasibleError("no satellite owns a tile")
+
+    def _schedule_satellites(
+        self, snapshot: PlannerInput, state: GroundState, progress: TrainingProgress
+    ) -> Schedule | None:
+        """Return the satellites' part of the epoch, if a plan is due. Set the time of the next."""
+        time_s, ground_counts = snapshot.time_s, snapshot.ground_counts
+        if time_s < state.next_plan_s:
+            return None
+        if time_s + MIN_WAIT_S >= min(self.world.contacts.end_s, self.scenario.training.horizon_s):
+            state.next_plan_s = time_s + MIN_RETRY_S
+            return None
+        intact_counts = snapshot.held_counts.sum(0) + (
+            0 if ground_counts is None else ground_counts
+        )
+        if snapshot.missing_counts[:, intact_counts == 0].any() and snapshot.epoch % 2:
+            return RestorationPlanner(self.scenario, self.world, None).schedule_epoch(snapshot)
+        max_count = self.rounds.count_useful_tiles(progress, max(time_s, MIN_STOCK_S))
+        max_count = math.ceil(max_count / len(intact_counts))
+        polls_all = snapshot.captures is not None and time_s >= state.next_poll_s
+        schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all)
+        later, retry_s = snapshot, math.inf
+        if schedule is not None:
+            transfers = snapshot.open_transfers.add_schedule(schedule, snapshot.epoch)
+            later = replace(snapshot, open_transfers=transfers)
+            state.next_poll_s = time_s + POLL_INTERVAL_S if polls_all else state.next_poll_s
+        if schedule is not None and len(schedule.transfers):
+            state.last_transfer_s = time_s
+        else:
+            retry_s = max(BACKOFF_SHARE * (time_s - state.last_transfer_s), MIN_RETRY_S)
+        state.next_plan_s = min(self._downlinks.find_next_opening(later), time_s + retry_s)
+        if schedule is None or len(schedule.transfers):
+            return schedule
+        has_doubts = snapshot.silent.any() or snapshot.unconfirmed or snapshot.failed_links
+        return schedule if has_doubts or snapshot.captures is not None else None
+
+    def _choose_wait(
+        self, snapshot: PlannerInput, state: GroundState, progress: TrainingProgress
+    ) -> float:
+        """Return the time until a plan or a round may be due."""
+        time_s, spans = snapshot.time_s, snapshot.open_transfers.spans
+        end_s = min(state.next_plan_s, time_s + MAX_WAIT_S)
+        if progress.sample_count:
+            end_s = min(end_s, self.rounds.find_idle_end(progress))
+        if len(spans):
+            tile_count = 0 if snapshot.ground_counts is None else snapshot.ground_counts.sum()
+            order = spans["last_arrival_s"].argsort(kind="stable")
+            arrived_counts = (spans["stop"] - spans["first"])[order].cumsum() / FRAGMENT_COUNT
+            index = arrived_counts.searchsorted(MIN_AWAITED_SHARE * tile_count)
+            end_s = min(end_s, spans["last_arrival_s"][order[min(index, len(order) - 1)]] + 1e-6)
+        end_s = min(max(end_s, time_s + MIN_WAIT_S), self.scenario.training.horizon_s)
+        return float(min(end_s, self.world.energy.end_s) - time_s)

@@ -1,0 +1,151 @@
+"""When the ground trains, on how many samples, and how (journal/ground-training.md)."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.defaults import get_effective_target
+from orbital_rebalancer.records.ground import GroundRound
+from orbital_rebalancer.records.recipe import EXACT_BITS, Recipe, Stage
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.convergence import TARGET_STREAK
+from orbital_rebalancer.training.cost import compute_ground_cost
+from orbital_rebalancer.training.deep_recipes import is_deep
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.reuse import MAX_REPLAY_DRAW_COUNT
+from orbital_rebalancer.training.sampler import compute_sample_counts
+from orbital_rebalancer.training.stage_release import StageProgress
+from orbital_rebalancer.training.stages import adapt_recipe, list_stages
+
+MAX_DRAW_COUNT = 100
+"""The ground waits for further tiles once it has drawn each this often, on average."""
+MIN_CLASS_TILE_COUNT = 10
+"""The first round waits for this many tiles a class, on average."""
+ROUND_SAMPLE_COUNT = 500
+MIN_ROUND_SHARE = 0.01
+"""A round has that many samples, or this share of all earlier ones."""
+MAX_IDLE_SHARE = 0.05
+"""Without further tiles, a round follows the last one after this share of the mission time."""
+SHAMPOO_SETTINGS: dict[str, Any] = {"weight_decay": 0.12, "rate_decay": 0.04}
+"""They suit tiles that are few and keep arriving."""
+COLOR_JITTER = 0.05
+SAMPLE_STREAM = 0x6D
+"""Separates the random stream of the sample counts from the seed's other uses."""
+
+
+class TrainingProgress(msgspec.Struct):
+    """Of the rounds that were planned so far."""
+
+    stage: StageProgress
+    sample_count: int = 0
+    accuracy_count: int = 0
+    """Accuracies recorded in stage."""
+    end_s: float = 0.0
+    """The deadline of the last round."""
+
+
+class RoundScheduler:
+    """Uses the algorithms, stages and augmentation of a job in orbit, without its quantization."""
+
+    def __init__(self, scenario: Scenario, profile: JobProfile) -> None:
+        self._scenario, self._training, layout = scenario, scenario.training, profile.layout
+        training = self._training
+        if training.update_bits == "auto":
+            training = replace(training, update_bits=EXACT_BITS)
+        recipes = list_recipes(replace(scenario, training=training), layout, is_led_from_orbit=True)
+        recipe = recipes[0]
+        if recipe.algorithm == "shampoo" and not is_deep(layout):
+            settings = SHAMPOO_SETTINGS.items()
+            recipe = replace(
+                recipe, **{k: v for k, v in settings if getattr(training, k, None) is None}
+            )
+        self._stages = list_stages(scenario, layout)
+        self.recipes = {stage: adapt_recipe(recipe, stage) for stage in self._stages}
+        self._costs = {
+            stage: compute_ground_cost(recipe, layout, scenario)
+            for stage, recipe in self.recipes.items()
+        }
+
+    def get_final_recipe(self) -> Recipe:
+        return self.recipes[self._stages[-1]]
+
+    def start_progress(self) -> TrainingProgress:
+        return TrainingProgress(StageProgress(self._stages[0]))
+
+    def update_stage(self, snapshot: PlannerInput, progress: TrainingProgress) -> None:
+        """Record the new accuracies of snapshot, and release the stage if that is due."""
+        stage = progress.stage
+        for index in range(progress.accuracy_count, len(snapshot.accuracies)):
+            stage = stage.add_accuracy(snapshot.accuracies[index], index + 1)
+        target = get_effective_target(self._training)
+        if self._training.has_fixed_duration:
+            target = stage.expect_accuracy(self._training.horizon_s / max(snapshot.time_s, 1e-9))
+        if stage.stage is not self._stages[-1] and stage.is_exhausted(target):
+            stage = stage.start_stage(self._get_next_stage(stage.stage))
+        progress.stage, progress.accuracy_count = stage, len(snapshot.accuracies)
+
+    def _get_next_stage(self, stage: Stage) -> Stage:
+        return self._stages[min(self._stages.index(stage) + 1, len(self._stages) - 1)]
+
+    def find_idle_end(self, progress: TrainingProgress) -> float:
+        """Return when a round is due even without further tiles."""
+        return (1 + MAX_IDLE_SHARE) * progress.end_s
+
+    def is_round_due(self, snapshot: PlannerInput, progress: TrainingProgress) -> bool:
+        if (counts := snapshot.ground_counts) is None:
+            return False
+        total_counts = counts + snapshot.held_counts.sum(0)
+        is_complete = not snapshot.held_counts.any() and snapshot.captures is None
+        if is_complete and not self._training.has_fixed_duration:
+            return True
+        counts, tile_count = counts[total_counts > 0], int(counts.sum())
+        if not progress.sample_count:
+            return tile_count >= min(MIN_CLASS_TILE_COUNT * len(counts), total_counts.sum() / 2)
+        recent_accuracy = max(snapshot.accuracies[1 - TARGET_STREAK :], default=0.0)
+        # The accuracy follows the scarce classes, and the harmonic mean does too.
+        balanced_count = len(counts) / np.mean(1 / (counts + 1))
+        return bool(
+            progress.sample_count < MAX_DRAW_COUNT * balanced_count
+            or recent_accuracy >= self._training.planned_accuracy
+            or snapshot.time_s >= self.find_idle_end(progress)
+        )
+
+    def count_useful_tiles(self, progress: TrainingProgress, duration_s: float) -> int:
+        """Return the samples that the ground can have drawn after duration_s more seconds."""
+        return progress.sample_count + int(duration_s / self._costs[progress.stage.stage].sample_s)
+
+    def schedule_round(
+        self, snapshot: PlannerInput, progress: TrainingProgress
+    ) -> tuple[GroundRound, Recipe, float]:
+        """Record the round that starts at snapshot. Return it, its recipe and its deadline."""
+        counts, stage, training = snapshot.ground_counts, progress.stage.stage, self._training
+        assert counts is not None
+        recipe, cost = self.recipes[stage], self._costs[stage]
+        rng = np.random.default_rng([self._scenario.seed, SAMPLE_STREAM, snapshot.epoch])
+        sampler = "uniform" if training.sampler == "uniform" else "quota"
+        total = self.choose_sample_count(progress.sample_count)
+        sample_counts: IntArray = compute_sample_counts(counts[None], total, sampler, rng)[0]
+        if progress.sample_count > MAX_REPLAY_DRAW_COUNT * counts.sum():  # as in adapt_to_reuse
+            replay_share = training.replay_share or 0.0
+            recipe = replace(recipe, replay_share=replay_share, shifts=recipe.augments)
+            recipe = replace(recipe, color_jitter=COLOR_JITTER)
+        total = int(sample_counts.sum())
+        end_s = snapshot.time_s + cost.compute_training_time(total)
+        progress.sample_count, progress.end_s = progress.sample_count + total, end_s + cost.commit_s
+        time_ratio = self._costs[self._get_next_stage(stage)].sample_s / cost.sample_s
+        numbers = range(snapshot.round_count + 1, snapshot.round_count + 2)
+        progress.stage = progress.stage.add_rounds(sample_counts, numbers, time_ratio)
+        return GroundRound(snapshot.time_s, end_s, sample_counts), recipe, progress.end_s
+
+    def choose_sample_count(self, earlier_count: int) -> int:
+        """Return the size of a round that follows earlier_count samples, given enough tiles."""
+        training = self._training
+        if training.samples_per_round != "auto":
+            return training.samples_per_round
+        total = max(ROUND_SAMPLE_COUNT, int(MIN_ROUND_SHARE * earlier_count))
+        return min(total, training.max_samples_per_round)
