@@ -98,12 +98,13 @@ def load_forecast_values(
     """
 
     def compute_summary() -> _Values:
-        from orbital_rebalancer.planning.ground.choice import forecast_job
+        from orbital_rebalancer.planning.forecast import forecast_run
+        from orbital_rebalancer.planning.ground.choice import forecast_ground_run
 
         retain_heap()
         gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
         planner = prepared or Planner(scenario, world, label_counts, class_names, profile)
-        return select_values(forecast_job(planner, **options))
+        return select_values(forecast_ground_run(planner) or forecast_run(planner, **options))
 
     if _has_user_code(scenario):
         return compute_summary()  # The user's code may read anything.

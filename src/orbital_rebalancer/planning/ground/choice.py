@@ -4,7 +4,6 @@ import math
 import time
 from contextlib import suppress
 from functools import cached_property
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -16,7 +15,7 @@ from orbital_rebalancer.planning.explain import (
     PlanExplanation,
     explain_plan,
 )
-from orbital_rebalancer.planning.forecast import Forecast, forecast_run
+from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.ground.forecast import GroundRollout
 from orbital_rebalancer.planning.ground.planner import GroundPlanner, decode_ground_state
 from orbital_rebalancer.planning.planner import Planner
@@ -66,11 +65,11 @@ class SitePlanner:
         return self._planner.schedule_amendment(snapshot, targets)
 
 
-def forecast_job(planner: Planner, **options: Any) -> Forecast:
-    """Like forecast_run, with the ground as a site if the scenario allows that."""
+def forecast_ground_run(planner: Planner) -> Forecast | None:
+    """Return the forecast of the job if it trains on the ground."""
     if may_train_on_ground(planner.scenario) and (site := SitePlanner(planner)).prefers_ground:
         return site.rollout.build_forecast()
-    return forecast_run(planner, **options)
+    return None
 
 
 def explain_job(planner: Planner) -> PlanExplanation:
