@@ -185,6 +185,7 @@ class Job:
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,
             has_archive=self.scenario.ground.archive,
+            is_asynchronous=self.scenario.training.is_asynchronous,
             is_link_open=is_link_open,
         )
         if (factors := self.true_world.rates.get_processor(satellite)) is None:

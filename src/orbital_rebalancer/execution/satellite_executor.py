@@ -1,6 +1,7 @@
 """Executes a satellite's effects. The real process and the simulator both use it."""
 
 from collections.abc import Callable
+from functools import cached_property
 from operator import attrgetter
 from typing import Any, Protocol
 
@@ -29,6 +30,7 @@ from orbital_rebalancer.protocol.messages import (
     TileChunk,
     Timeout,
 )
+from orbital_rebalancer.protocol.orbit.calls import SaveParts
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
@@ -172,7 +174,7 @@ class SatelliteExecutor:
         self._role = self._role or RoleExecutor(
             self._environment.build_leader_config(),
             self.machine,
-            PartStore(self._store.disk, self._store.record_damage, self._store.verify_disk),
+            self._parts,
             self._environment.admit_effect,
             self.execute_effect,
         )
@@ -281,6 +283,13 @@ class SatelliteExecutor:
     def _load_client_state(self, effect: effects.LoadClientState, _: bool) -> NamedTensors:
         return self._client_states.load_state(effect.model_version)
 
+    @cached_property
+    def _parts(self) -> PartStore:
+        return PartStore(self._store.disk, self._store.record_damage, self._store.verify_disk)
+
+    def _save_parts(self, effect: SaveParts, is_admitted: bool) -> bool:
+        return is_admitted and self._parts.save_parts(effect.parts)
+
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
         endpoint, message = send.target, send.message
         if endpoint >= self._satellite_count and self.machine.is_root and self._role is not None:
@@ -304,6 +313,8 @@ _EFFECT_HANDLERS: dict[type, Callable[[SatelliteExecutor, Any, bool], Any]] = {
     effects.SyncTiles: SatelliteExecutor._sync_tiles,
     effects.ReconcileStore: SatelliteExecutor._reconcile_store,
     effects.LoadClientState: SatelliteExecutor._load_client_state,
+    effects.LoadParts: lambda self, *_: self._parts.load_parts(),
+    SaveParts: SatelliteExecutor._save_parts,
     effects.AdvanceTime: lambda self, effect, is_admitted: is_admitted,
     effects.Train: SatelliteExecutor._prepare_training,
     effects.ShutDown: SatelliteExecutor._shut_down,

@@ -48,6 +48,17 @@ def _limit_requests(demand: Demand, max_counts: IntArray) -> Demand:
     return replace(demand, request_counts=counts)
 
 
+def count_free_tiles(scenario: Scenario, world: World, snapshot: PlannerInput) -> IntArray:
+    """Return the tiles that each satellite can store besides those that it owns."""
+    capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
+    owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
+    if snapshot.retained_counts is not None:
+        owned_counts += snapshot.retained_counts
+    if snapshot.unrestorable_counts is not None:
+        owned_counts += snapshot.unrestorable_counts
+    return np.asarray(np.maximum(capacities.astype(np.int64) - owned_counts, 0))
+
+
 class Redistributor:
     """A solve either blocks its epoch, or runs beside a round and is adopted by a later epoch."""
 
@@ -55,17 +66,10 @@ class Redistributor:
         self._scenario, self._world = scenario, world
         self._strategy, self._budget = strategy, strategy.budget
         self.router = Router(world, scenario.data.tile_bytes)
-        self._capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
         self.tile_s = self._budget.hop_s * scenario.data.tile_bytes / scenario.training.model_bytes
 
     def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
-        """Return the tiles that each satellite can store besides those that it owns."""
-        owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
-        if snapshot.retained_counts is not None:
-            owned_counts += snapshot.retained_counts
-        if snapshot.unrestorable_counts is not None:
-            owned_counts += snapshot.unrestorable_counts
-        return np.asarray(np.maximum(self._capacities.astype(np.int64) - owned_counts, 0))
+        return count_free_tiles(self._scenario, self._world, snapshot)
 
     def solve_beside_round(
         self,

@@ -79,6 +79,7 @@ def find_shutdown_s(
     battery = energy.battery
     assert isinstance(battery, TrueBattery)
     prepaid_loads = _list_prepaid_loads(account, 0 if tag.attempt else tag.epoch)
+    prepaid_loads = [load for load in prepaid_loads if load not in loads]
     return battery.find_shutdown_s(level_wh, *interval_s, loads, prepaid_loads)
 
 
@@ -149,6 +150,9 @@ def admit_actions(
             compute_ends_s = [previous.compute_end_s, *(load[1] for load in step_loads)]
             if training is not None and admission != Admission.RELAY_ONLY:
                 compute_ends_s.append(training[1])
+                if training[1] > end_s and header.session:
+                    prepaid_loads = [(*training, battery.compute_w)]
+                    previous = msgspec.structs.replace(previous, prepaid_loads=prepaid_loads)
             account = msgspec.structs.replace(
                 _apply_lease_header(previous, lease, satellite) if lease else previous,
                 term=tag.term,

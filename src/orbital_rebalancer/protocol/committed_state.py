@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.planning.fedbuff.state import advance_exchange
 from orbital_rebalancer.protocol.measured_rates import ExpiringRates, update_slow_rates
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.retention import (
@@ -22,6 +24,7 @@ from orbital_rebalancer.protocol.suspicion import (
 )
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
+from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState
 from orbital_rebalancer.records.log import (
     Commit,
     Delivery,
@@ -81,6 +84,8 @@ class CommittedState:
     ground_tile_files: tuple[str, ...] = ()
     ground_buffer_file: str = ""
     """See GroundFiles."""
+    exchange: ExchangeState | msgspec.UnsetType = msgspec.UNSET
+    """Set after the first epoch of FedBuff."""
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -109,6 +114,20 @@ class CommittedState:
     def list_ground_files(self) -> list[str]:
         """Return the tensor files that hold the ground's tiles."""
         return list(filter(None, (self.ground_buffer_file, *self.ground_tile_files)))
+
+    def get_exchange(self) -> ExchangeState:
+        return self.exchange or ExchangeState.build_empty(len(self.silent))
+
+    def build_prepaid_loads(self, energy: EnergyModel) -> RecordArray:
+        """Return the LOAD rows that levels_wh includes, although they may end after time_s."""
+        trainings = self.exchange.select_trainings() if self.exchange else np.empty(0, TRAINING)
+        return energy.build_loads(self.ledger.transfers.hops, trainings)
+
+    def _advance_exchange(self, plan: Plan, commit: Commit) -> ExchangeState | msgspec.UnsetType:
+        if not (self.exchange or plan.schedule.exchange):
+            return msgspec.UNSET
+        arguments = plan.schedule, commit.exchange or ExchangeOutcome(), commit.reported
+        return advance_exchange(self.get_exchange(), plan.epoch, self.round_count, *arguments)
 
     def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
         """Return the state after commit, which ends the epoch that plan began."""
@@ -143,6 +162,7 @@ class CommittedState:
         has_trained[commit.lost["satellite"]] = False
         committed = replace(
             self,
+            exchange=self._advance_exchange(plan, commit),
             has_trained=has_trained,
             sample_count=sample_count,
             round_count=self.round_count + (commit.get_round() is not None),
@@ -214,7 +234,7 @@ class CommittedState:
 
     def predict_idle_levels(self, energy: EnergyModel, time_s: float) -> FloatArray:
         """Return the levels at time_s if no further plan is executed."""
-        prepaid = energy.build_loads(self.ledger.transfers.hops, np.empty(0, TRAINING))
+        prepaid = self.build_prepaid_loads(energy)
         trajectory = energy.debit_loads(self.levels_wh, self.time_s, time_s, prepaid[:0], prepaid)
         return trajectory.end_levels_wh
 
@@ -226,6 +246,7 @@ class CommittedState:
             firsts, stops, satellites, _ = unreleased.T
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
+            exchange=self.exchange,
             retained_counts=retained_counts,
             unrestorable_counts=None if self.has_archive else self.ownership.counts[1].sum(axis=1),
             has_trained=self.has_trained,

@@ -157,6 +157,10 @@ class GetTransferBuffer(Effect, frozen=True):
     """Result: the TransferBuffer that the store holds durably."""
 
 
+class LoadParts(Effect, frozen=True):
+    """Result: the parts of the last SaveParts that the satellite's disk holds."""
+
+
 class LoadClientState(Effect, frozen=True):
     """Result: the client state that a Train with this model_version starts from."""
 

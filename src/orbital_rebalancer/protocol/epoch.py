@@ -20,7 +20,6 @@ from orbital_rebalancer.records.arrays import (
     CONTRIBUTION,
     LOAD,
     OWNED_RANGE,
-    TRAINING,
     HopKind,
 )
 from orbital_rebalancer.records.log import Admission, Commit, MissedHop, ModelVersion, Plan
@@ -183,7 +182,7 @@ class EpochOutcome:
             other_loads.append(energy.build_loads(hops[~is_tiles], computations))
         loads = np.concatenate(transfer_loads + other_loads, dtype=LOAD)
         committed = self._committed
-        prepaid = energy.build_loads(committed.ledger.transfers.hops, np.empty(0, TRAINING))
+        prepaid = committed.build_prepaid_loads(energy)
         trajectory = energy.debit_loads(
             committed.levels_wh, committed.time_s, end_s, loads, prepaid
         )

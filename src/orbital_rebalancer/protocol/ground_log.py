@@ -132,6 +132,8 @@ class GroundLog:
             plan, self.open_plans, self._base_hash = self.open_plans[0][0], [], prefix
             self.committed = self.committed.apply_commit(plan, record)
             self.stopping.add_commit(plan, record, self.committed)
+            if self.committed.exchange:
+                self.server.exchange_files = self.committed.exchange.list_files()
             if record.model is not None:
                 self.server.add_version(record.model, plan.schedule.get_recipe())
         elif not isinstance(record, Delivery):

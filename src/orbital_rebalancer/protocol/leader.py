@@ -30,6 +30,7 @@ from orbital_rebalancer.protocol.effects import (
     StartTimeouts,
 )
 from orbital_rebalancer.protocol.epoch import EpochOutcome
+from orbital_rebalancer.protocol.fedbuff.server import FedBuffServer
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.ground_owner import GroundOwner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -92,6 +93,7 @@ class Leader:
         self._stopping, self.server = self._log.stopping, self._log.server
         self._ground = GroundOwner(config, self.server)
         self._lookahead: Lookahead | None = None
+        self._fedbuff = FedBuffServer(config, self.server)
         self._is_speculative = True
         self._get_restoration_planner = cache(config.build_restoration_planner)
 
@@ -218,7 +220,7 @@ class Leader:
             if stop := self._stopping.find_deadline_stop(plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
-            spec = self.server.describe_round(plan.schedule, config.scenario)
+            spec = self._fedbuff.describe_round(plan.schedule, committed)
             plan = msgspec.structs.replace(plan, previous_hash=self._log.head_hash, round=spec)
             yield from self._log.append_record(plan)
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
@@ -246,9 +248,12 @@ class Leader:
         commit = yield from self._ground.store_tiles(commit, outcome.ledger)
         if terms is not None:
             model = yield from self.server.apply_round(plan.schedule.get_recipe(), *terms)
+        commit = msgspec.structs.replace(commit, diverged_count=diverged_count or msgspec.UNSET)
+        if plan.schedule.exchange:
+            commit = yield from self._fedbuff.complete_commit(plan, commit, committed)
+            model = commit.model
         wall_s = self._log.measure_epoch_wall_s()
         commit = msgspec.structs.replace(commit, model=model, wall_s=wall_s)
-        commit = msgspec.structs.replace(commit, diverged_count=diverged_count or msgspec.UNSET)
         yield from self._log.append_record(commit)
         self.server.ground_files = self.committed.list_ground_files()
 
@@ -310,15 +315,20 @@ class Leader:
         header = build_header(
             plan_id, base_hash, plan, committed, config.slot, round_header, {}, earlier_s
         )
-        yield from publish_plan(self.server, tag, plan, header, parts)
+        if schedule.exchange and schedule.recipe:
+            yield from self._fedbuff.publish_plan(tag, plan, header, parts, committed)
+        else:
+            yield from publish_plan(self.server, tag, plan, header, parts)
         yield from self._send_restorations(tag, plan, outcome.ledger)
         reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers, config.slot)
         streams = self._ground.start_epoch(tag, schedule, outcome.ledger)
+        ticks += self._fedbuff.list_ticks(tag, schedule, committed, ticks)
         yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks, False, streams)
         if (
             plan.attempt == 0
             and not (self._stopping.awaits_only_tiles or committed.lease)
             and schedule.successor is None
+            and not config.scenario.training.is_asynchronous
         ):
             self._lookahead = Lookahead(
                 config.planner, config.energy, committed, plan, self._is_speculative
@@ -342,6 +352,7 @@ class Leader:
                 yield stream.send_fragments(tag, fill_fragments(fragments, records))
 
     def _verify_base_hashes(self, message: ReportMessage) -> None:
+        self._fedbuff.add_report(message)
         for report in message.reports:
             if self._log.base_hashes.get(report.previous_epoch) not in (
                 None,

@@ -65,7 +65,27 @@ class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of all rounds of its fork. See Rival."""
 
 
-class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class SessionOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One satellite's row of Exchange.sessions. PlanMessage.first_piece is the slice."""
+
+    base_epoch: int
+    base_version: int
+    first_byte: int
+    update_epoch: int
+    last_epoch: int
+    """The training of the update must have run through this epoch. 0 if no fault can stop it."""
+
+
+class SessionReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A satellite's answer to a SessionOrder. ReportMessage.last_piece is the update."""
+
+    has_slice: bool = False
+    has_diverged: bool = False
+    checksum: int = 0
+    ranges: Ranges = []
+
+
+class PlanHeader(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """The fields that all parts of a plan share."""
 
     plan_id: bytes
@@ -77,6 +97,7 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     coordinator_slot: int
     round: RoundHeader = RoundHeader()
     lease: LeaseHeader | None = None
+    session: SessionOrder | None = None
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -203,6 +224,7 @@ class ReportMessage(LinkMessage, frozen=True):
     last_piece: PackedUpdate | None
     missed_hops: tuple[MissedHop, ...] = ()
     """The hops for which the subtree's satellites have waited in vain."""
+    session: SessionReport | None = None
 
     @property
     def reports(self) -> list[NodeReport]:

@@ -99,7 +99,7 @@ class ModelServer:
 
     def describe_round(self, schedule: Schedule, scenario: Scenario) -> RoundSpec | None:
         """Return the RoundSpec of schedule, or None if it has no training."""
-        if not schedule.has_round:
+        if not (schedule.has_round or (schedule.exchange and schedule.recipe)):
             return None
         layout, broadcast = self._layout, self.build_broadcast(schedule)
         codec = get_components(layout, schedule.get_recipe()).update_codec

@@ -119,6 +119,7 @@ class SatelliteConfig:
     count_finished_samples: Callable[[Recipe, float, float], int | None] = lambda *_: None
     """For a past interval. It returns None unless the processor was throttled."""
     has_archive: bool = True
+    is_asynchronous: bool = False
     read_stale_releases: Callable[[], dict[int, Ranges]] = dict
     """Returns, by epoch, the tiles that their owners may have lost after reporting in or before it.
 

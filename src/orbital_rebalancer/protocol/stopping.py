@@ -274,6 +274,8 @@ class StoppingRule:
 
     def _add_round(self, plan: Plan) -> None:
         committed, schedule = self._committed, plan.schedule
+        if schedule.exchange:
+            return  # The plateau test is calibrated for synchronous rounds.
         if schedule.get_recipe().stage is not Stage.WHOLE:
             return  # A smaller stage that stalls is released. Only the whole model can plateau.
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))

@@ -67,6 +67,8 @@ class VersionStore(ModelServer):
         """The results of store_report that the log still needs."""
         self.ground_files: list[str] = []
         """CommittedState.list_ground_files of the last commit."""
+        self.exchange_files: list[str] = []
+        """ExchangeState.list_files of the last commit."""
 
     def add_initial_version(self, files: TensorFiles) -> None:
         self._versions = [files]
@@ -123,7 +125,8 @@ class VersionStore(ModelServer):
         return tiles_name, buffer_name
 
     def _list_retained_files(self) -> list[str]:
-        return list_retained_files(self._versions) + self.report_files + self.ground_files
+        others = self.report_files + self.ground_files + self.exchange_files
+        return list_retained_files(self._versions) + others
 
     def store_checkpoint(
         self, checkpoint: bytes, round_count: int, loss: float | None

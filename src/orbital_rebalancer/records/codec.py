@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.records import arrays
+from orbital_rebalancer.records import arrays, exchange
 from orbital_rebalancer.records.columns import pack_array, unpack_array
 
 FORMAT_VERSION = 8
@@ -41,6 +41,8 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
     np.dtype("<u8"),
     arrays.OPEN_TRANSFER,
     arrays.STREAM_RANGE,
+    exchange.SESSION,
+    exchange.CLIENT,
 )
 """An element type's index is its stored type code, so only append to this tuple."""
 

@@ -28,6 +28,7 @@ from orbital_rebalancer.base.arrays import (
 )
 from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
+from orbital_rebalancer.records.exchange import ExchangeOutcome
 from orbital_rebalancer.records.facts import FactRecord, Inventories
 from orbital_rebalancer.records.facts import StoppingLimits as StoppingLimits
 from orbital_rebalancer.records.ground import GroundFiles
@@ -202,6 +203,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The slow links and processors that the reports name, if any."""
     loss_share: float | msgspec.UnsetType = msgspec.UNSET
     """In orbit, the share of the trainers whose update or report the first attempt lost, if any."""
+    exchange: ExchangeOutcome | msgspec.UnsetType = msgspec.UNSET
+    """Set if the plan has an Exchange."""
 
     ground_files: GroundFiles | msgspec.UnsetType = msgspec.UNSET
     """Set from the first tile on that reaches the ground."""

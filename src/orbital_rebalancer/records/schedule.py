@@ -6,6 +6,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import TRAINING, HopKind
 from orbital_rebalancer.records.captures import ReportedCaptures
+from orbital_rebalancer.records.exchange import Exchange, ExchangeState
 from orbital_rebalancer.records.ground import GroundRound
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
@@ -81,6 +82,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Set if the satellites capture their tiles during the job."""
     ground_counts: IntArray | None = None
     """The ground's tiles by class, if it owns any."""
+    exchange: ExchangeState | msgspec.UnsetType = msgspec.UNSET
+    """Set after the first epoch of FedBuff."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):
@@ -148,10 +151,17 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     """The start_s of the plans whose searches chose this strategy, and this successor."""
     ground_round: GroundRound | msgspec.UnsetType = msgspec.UNSET
     """If set, the ground is the round's only trainer, and training is empty."""
+    exchange: Exchange | msgspec.UnsetType = msgspec.UNSET
+    """Set in the epochs of FedBuff, whose trainings belong to no round and may outlast them."""
+
+    @property
+    def round_training(self) -> RecordArray:
+        """The TRAINING rows whose updates this epoch is to collect."""
+        return self.training[:0] if self.exchange else self.training
 
     @property
     def has_round(self) -> bool:
-        return len(self.training) > 0 or bool(self.ground_round)
+        return len(self.round_training) > 0 or bool(self.ground_round)
 
     def get_trainer_counts(self) -> IntArray:
         """Return sample_counts, or the one row of the ground if it trains."""

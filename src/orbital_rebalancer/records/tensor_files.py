@@ -12,7 +12,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.records.updates import PackedUpdate, WeightedSum
 
 NamedTensors: TypeAlias = dict[str, NDArray[Any]]
 
@@ -69,9 +69,19 @@ def decode_tensors(data: bytes) -> NamedTensors:
 
 def convert_update_to_tensors(update: PackedUpdate) -> NamedTensors:
     header = np.array([update.term_count, update.value_count, update.value_bits], np.int64)
-    return {"header": header, "exact": update.exact, "packed": update.packed}
+    tensors: NamedTensors = {"header": header, "exact": update.exact, "packed": update.packed}
+    if isinstance(update, WeightedSum):
+        tensors["weights"] = update.weights
+        for index, term in enumerate(map(convert_update_to_tensors, update.terms)):
+            tensors |= {f"{index}/{name}": tensor for name, tensor in term.items()}
+    return tensors
 
 
-def convert_tensors_to_update(tensors: NamedTensors) -> PackedUpdate:
-    term_count, value_count, value_bits = tensors["header"].tolist()
-    return PackedUpdate(term_count, tensors["exact"], value_count, value_bits, tensors["packed"])
+def convert_tensors_to_update(tensors: NamedTensors, prefix: str = "") -> PackedUpdate:
+    header, exact, packed = (tensors[prefix + name] for name in ("header", "exact", "packed"))
+    term_count, value_count, value_bits = header.tolist()
+    fields = term_count, exact, value_count, value_bits, packed
+    if (weights := tensors.get(f"{prefix}weights")) is None:
+        return PackedUpdate(*fields)
+    terms = (convert_tensors_to_update(tensors, f"{index}/") for index in range(len(weights)))
+    return WeightedSum(*fields, tuple(terms), weights)

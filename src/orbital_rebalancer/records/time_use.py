@@ -27,7 +27,10 @@ def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) ->
     contacts are CONTACT rows. A hop occupies its link until it has arrived.
     """
     hops, training, total_s = schedule.hops, schedule.training, end_s - schedule.start_s
-    hops = hops[hops["has_model"] if len(training) else hops["kind"] == HopKind.TILES]
+    if schedule.exchange and schedule.recipe:  # The ground waits for no training.
+        training = training[:0]
+    else:
+        hops = hops[hops["has_model"] if len(training) else hops["kind"] == HopKind.TILES]
     hops = hops[hops["start_s"].argsort()]
     arrivals_s = hops["end_s"].copy()
     has_contact = (hops["contact"] >= 0) & (hops["contact"] < len(contacts))

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
 
 
 class PackedUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -25,3 +25,10 @@ class PackedUpdate(msgspec.Struct, frozen=True, array_like=True):
     @property
     def nbytes(self) -> int:
         return self.exact.nbytes + self.packed.nbytes
+
+
+class WeightedSum(PackedUpdate, frozen=True):
+    """The exact sum of FedBuff's buffer. The server's step applies terms with their weights."""
+
+    terms: tuple[PackedUpdate, ...]
+    weights: FloatArray

@@ -70,7 +70,8 @@ def run_cluster(
         log_offsets.enter_context(advance_log_offsets())
         tasks, settings = list[Task](), job.scenario.cluster
         discard_outdated_forecast(job.scenario, directory)
-        if host_index == 0 and not directory.forecast.exists():
+        has_forecast = directory.forecast.exists() or job.scenario.training.is_asynchronous
+        if host_index == 0 and not has_forecast:
             timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
             # With processes, the search instead overlaps the start of the satellites.
             is_serial = is_fresh and log.deployment.engine == "in-process"

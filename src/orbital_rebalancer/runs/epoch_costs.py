@@ -106,6 +106,6 @@ def find_missed_updates(epoch: LoggedEpoch, initial_counts: IntArray) -> BoolArr
     is_missed = previous.suspects | (previous.silent & epoch.commit.silent)
     is_missed &= (initial_counts + previous.ownership.counts[0]).any(axis=1)
     is_missed |= find_emptied_satellites(previous)
-    is_missed[epoch.plans[0].schedule.training["satellite"]] = True
+    is_missed[epoch.plans[0].schedule.round_training["satellite"]] = True
     is_missed[outcome.contributions["satellite"]] = False
     return np.asarray(is_missed)

@@ -14,6 +14,7 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.code_server import serve_stored_code
 from orbital_rebalancer.jobs.libraries import list_loaded_packages, read_library_versions
 from orbital_rebalancer.jobs.store import FileStore
+from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -56,7 +57,10 @@ def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
     scenario, dataset = inputs.scenario, inputs.dataset
     trainer = inputs.trainer  # This imports the user's modules, in the same order in every start.
     with inputs.record_modules():
-        planner = Planner(scenario, inputs.world, inputs.label_counts, inputs.class_names, profile)
+        planner_type = FedBuffPlanner if scenario.training.is_asynchronous else Planner
+        planner = planner_type(
+            scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+        )
     return Job(
         job_id=job_id,
         scenario=scenario,

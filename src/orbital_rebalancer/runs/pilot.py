@@ -50,6 +50,7 @@ def needs_pilot(inputs: "Inputs") -> bool:
     """Return whether the built-in predictor would otherwise guess at the model or the images."""
     settings = inputs.scenario.planner
     is_enabled = settings.pilot and settings.predictor == "builtin" and not settings.calibration
+    is_enabled &= not inputs.scenario.training.is_asynchronous  # Its planner predicts nothing.
     is_small = inputs.trainer.parameter_count <= MAX_PARAMETER_COUNT
     return is_enabled and is_small and bool(list_job_differences(inputs.scenario, inputs.dataset))
 

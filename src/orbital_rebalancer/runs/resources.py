@@ -9,6 +9,7 @@ import msgspec
 from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.system_limits import is_stored_in_memory, list_memory_limits
+from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.estimates import (
@@ -121,7 +122,7 @@ def prepare_run(
     inputs = load_inputs(scenario)
     require_host_resources(inputs, output_directory or Path.cwd(), 1, engine)
     # A bad policy or predictor is refused before the output directory is created.
-    Planner(
+    (FedBuffPlanner if scenario.training.is_asynchronous else Planner)(
         scenario,
         inputs.world,
         inputs.label_counts,

@@ -12,7 +12,8 @@ from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteEnvironment, SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
 from orbital_rebalancer.protocol.effects import Effect
-from orbital_rebalancer.protocol.satellite import SatelliteConfig, SatelliteMachine
+from orbital_rebalancer.protocol.fedbuff.satellite import build_satellite_machine
+from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.history import (
     DiskDamaged,
@@ -58,7 +59,7 @@ class SatelliteNode:
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
         )
         state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))
-        machine = SatelliteMachine(self._adapt_config(config), state.account)
+        machine = build_satellite_machine(self._adapt_config(config), state.account)
         environment, count = cast(SatelliteEnvironment, self), host.topology.satellite_count
         self._executor = SatelliteExecutor(
             machine, self._store, environment, satellite, count, job.has_faults

@@ -13,6 +13,7 @@ from orbital_rebalancer.scenario.imports import is_source_function
 SPLIT_TILE_SIZE = 16
 """The pixels at this tile size decide an image's split."""
 MAX_SATELLITE_COUNT = 100_000
+DEFAULT_BUFFER_SIZE = 10
 ONE_GRADIENT_ALGORITHMS = ("kfac", "shampoo", "soap")
 """The built-in algorithms that take no local steps."""
 AUTO_CONTRIBUTOR_SHARE = 0.25
@@ -357,6 +358,24 @@ class TrainingSettings(Section, frozen=True):
         Annotated[float, Meta(ge=0, lt=1)] | None,
         describe_recipe_key('Momentum of the server optimizer. It turns "auto" into `fedavgm`.'),
     ] = None
+    buffer_size: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_SATELLITE_COUNT)] | None,
+        describe_key(
+            "Updates in each server step of `fedbuff`. 1 is asynchronous federated learning. If "
+            "unset: 10, or the number of satellites if that is smaller."
+        ),
+    ] = None
+    staleness_exponent: Annotated[
+        Annotated[float, Meta(ge=0, le=10)],
+        describe_key("`fedbuff` divides an update that is t steps old by (1 + t) to this power."),
+    ] = 0.5
+    same_pass_return: Annotated[
+        bool,
+        describe_key(
+            "With `fedbuff`, a satellite that finishes training before its pass ends returns the "
+            "update at once, instead of on its next pass."
+        ),
+    ] = False
     min_participation: Annotated[
         PositiveShare | Literal["auto"],
         describe_key(
@@ -399,6 +418,13 @@ class TrainingSettings(Section, frozen=True):
             "stops there, as at the horizon."
         ),
     ] = None
+
+    @property
+    def is_asynchronous(self) -> bool:
+        return self.algorithm == "fedbuff"
+
+    def get_buffer_size(self, satellite_count: int) -> int:
+        return self.buffer_size or min(DEFAULT_BUFFER_SIZE, satellite_count)
 
     def get_sampler(self, algorithm: str | None = None) -> str:
         """Resolve "auto". Local steps need every class on each satellite (journal/replay.md)."""

@@ -24,7 +24,7 @@ from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario, Tr
 
 PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
 BUILTIN_ALGORITHMS = (
-    "fedavg", "fedavgm", "fedprox", "fedadam", "scaffold",
+    "fedavg", "fedavgm", "fedprox", "fedadam", "scaffold", "fedbuff",
     "kfac", "shampoo", "soap", "local_soap", "local_kfac", "local_muon",
 )  # fmt: skip
 BUILTIN_MODELS = ("patch_cnn", "mlp", "conv_net", "conv_net_bn")
@@ -119,6 +119,8 @@ def validate_scenario(scenario: Scenario) -> None:
         )
     _validate_policy(scenario.planner.policy)
     _validate_algorithm(scenario.training)
+    if scenario.training.is_asynchronous:
+        _validate_fedbuff(values)
     _validate_choice("training.model", scenario.training.model, BUILTIN_MODELS)
     _validate_choice("planner.predictor", scenario.planner.predictor, ("builtin",))
     for endpoint in scenario.cluster.etcd_endpoints:
@@ -139,6 +141,21 @@ def _validate_algorithm(training: TrainingSettings) -> None:
             "training.server_learning_rate needs training.algorithm: its scale differs between "
             "the algorithms."
         )
+
+
+def _validate_fedbuff(values: dict[str, Any]) -> None:
+    for name, value, cause in (
+        ("training.aggregator", "orbit", "the ground leads FedBuff"),
+        ("training.whitening", True, "it replaces the weights that satellites already train"),
+        ("training.grow_kernels", True, "all updates in the buffer must be of one model"),
+        ("planner.policy", "full-first", "FedBuff trains from the start; use the policy full"),
+        ("planner.policy", "downlink", "that policy trains only on the ground"),
+    ):
+        if values[name] == value:
+            raise InputError(
+                f"{name} = {str(value).lower()} cannot be combined with training.algorithm = "
+                f"fedbuff: {cause}."
+            )
 
 
 def _validate_choice(name: str, value: str, choices: tuple[str, ...]) -> None:

@@ -26,11 +26,11 @@ from orbital_rebalancer.execution.volatile_state import (
     recover_saved_state,
 )
 from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.fedbuff.satellite import build_satellite_machine
 from orbital_rebalancer.protocol.messages import (
     CallMessage,
     Message,
 )
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     DiskDamaged,
@@ -119,7 +119,7 @@ class InProcessCluster(InProcessLoop):
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
         state = recover_saved_state(store, self._volatile_states.get(satellite))
-        machine = SatelliteMachine(config, state.account)
+        machine = build_satellite_machine(config, state.account)
         node, count = self._nodes[satellite], len(self._nodes)
         executor = SatelliteExecutor(machine, store, node, satellite, count, job.has_faults)
         if must_load_role(job, state):

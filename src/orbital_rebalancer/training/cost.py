@@ -104,6 +104,13 @@ def count_server_flops(recipe: Recipe, layout: ParameterLayout) -> float:
     return float(flops)
 
 
+def count_buffer_flops(recipe: Recipe, layout: ParameterLayout, buffer_size: int) -> float:
+    """Return what decoding and weighting each term of FedBuff adds to count_server_flops."""
+    value_count = get_components(layout, recipe).update_codec.value_count
+    value_count += count_exact_values(layout, recipe)
+    return float((CODEC_FLOPS * (buffer_size - 1) + 2 * buffer_size) * value_count)
+
+
 def compute_round_cost(
     recipe: Recipe, layout: ParameterLayout, scenario: Scenario, median_tiles_per_s: float
 ) -> RoundCost:

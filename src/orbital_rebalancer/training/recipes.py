@@ -126,7 +126,7 @@ def list_recipes(
     common: dict[str, Any] = {"has_recovery": not named_algorithm}
     # Without flips and rotations, a model memorizes the tiles that it replays.
     common |= {"replay_share": 0.0} if scenario.data.has_orientation else {"augments": True}
-    if is_deep(layout):
+    if is_deep(layout) and not training.is_asynchronous:
         common["freezes_statistics"] = should_freeze_statistics(scenario, layout)
     recipes = []
     for name, values in candidates.items():

@@ -14,9 +14,10 @@ from xxhash import xxh3_64_intdigest
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.records.updates import PackedUpdate, WeightedSum
 from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
+from orbital_rebalancer.training.algorithms.fedbuff import decode_buffer
 from orbital_rebalancer.training.algorithms.interface import (
     ServerOptimizer,
 )
@@ -149,7 +150,10 @@ def apply_update(
     client = components.client
     update_sum, tally = split_tally(client.layout, recipe, update_sum)
     codec, step_key = components.update_codec, f"{recipe.algorithm}/step_count"
-    mean, peaks = codec.decode(update_sum)
+    if isinstance(update_sum, WeightedSum):
+        mean, peaks = decode_buffer(codec, update_sum)
+    else:
+        mean, peaks = codec.decode(update_sum)
     ranges = _get_ranges(codec, state, recipe)
     skips_step = isinstance(codec, StatisticCodec) and codec.has_unfit_range(
         update_sum, ranges, peaks, int(get_scalar(state, step_key))

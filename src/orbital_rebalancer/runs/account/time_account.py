@@ -61,7 +61,9 @@ def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray
         "store_and_forward_s": _clip_rounding_error(gap_s - outage_s),
     }
     time_use = TimeUse() if has_failed else split_epoch_time(schedule, planned_end_s, contacts)
-    if epoch.commit.get_round() is None:
+    if schedule.exchange and schedule.recipe:  # The three phases of FedBuff overlap.
+        phases = Phases(training_s=planned_end_s - schedule.start_s)
+    elif epoch.commit.get_round() is None:
         phases = Phases(uncommitted_s=planned_end_s - schedule.start_s)
     else:
         if ground_round := schedule.ground_round:

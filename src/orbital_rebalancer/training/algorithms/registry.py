@@ -3,6 +3,7 @@
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.training.algorithms.fedadam import ServerAdam
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd, ServerMomentum
+from orbital_rebalancer.training.algorithms.fedbuff import NormalizedSgd
 from orbital_rebalancer.training.algorithms.fedprox import ProximalSgd
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import Algorithm
@@ -27,6 +28,9 @@ ALGORITHMS = {
         LocalSgd,
         ServerAdam,
         {"server_learning_rate": 0.03, "server_momentum": 0.8, "second_moment_decay": 0.95},
+    ),
+    "fedbuff": Algorithm(
+        NormalizedSgd, ServerMomentum, {"server_momentum": 0.0, "freezes_statistics": True}
     ),
     "scaffold": Algorithm(ScaffoldClient, ScaffoldServer, {"server_momentum": 0.0}),
     "kfac": Algorithm(

@@ -1,0 +1,1 @@
+"""Plans the epochs of FedBuff."""

@@ -1,0 +1,96 @@
+"""The planner of a FedBuff job: epochs of sessions, and between them epochs that move tiles."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.fedbuff.sessions import SessionCosts, SessionScheduler
+from orbital_rebalancer.planning.fedbuff.transfers import TransferScheduler
+from orbital_rebalancer.planning.policies.registry import get_initial_counts
+from orbital_rebalancer.planning.scheduling.waiting import (
+    can_downlink_update,
+    require_feasibility,
+    require_training_speed,
+)
+from orbital_rebalancer.planning.spending import require_budget
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.records.exchange import ExchangeState
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.components import get_components
+from orbital_rebalancer.training.cost import (
+    compute_nominal_ratio,
+    compute_round_cost,
+    count_buffer_flops,
+)
+from orbital_rebalancer.training.recipes import list_recipes
+
+
+class FedBuffPlanner:
+    """Schedules are pure functions of the snapshot. It predicts no accuracy."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        world: World,
+        label_counts: IntArray,
+        class_names: Sequence[str],
+        profile: JobProfile,
+    ) -> None:
+        self.scenario, self.world, layout = scenario, world, profile.layout
+        self.initial_counts = get_initial_counts(scenario, label_counts)
+        buffer_size = scenario.training.get_buffer_size(world.satellite_count)
+        if buffer_size > world.satellite_count:
+            raise InputError(
+                f"training.buffer_size = {buffer_size} is above the number of satellites, "
+                f"{world.satellite_count}. A step needs that many updates from distinct tiles."
+            )
+        (recipe,) = list_recipes(scenario, layout, world, label_counts)
+        is_preinstalled = layout.preinstalled is not None
+        recipe = replace(recipe, omits_frozen=is_preinstalled and bool(layout.frozen))
+        flops = compute_nominal_ratio(layout, scenario) * count_buffer_flops(
+            recipe, layout, buffer_size
+        )
+
+        def build_costs(recipe: Recipe) -> SessionCosts:
+            cost = compute_round_cost(recipe, layout, scenario, world.median_tiles_per_s)
+            cost = cost._replace(server_s=cost.server_s + flops / scenario.ground.flops)
+            return SessionCosts(
+                recipe, cost, get_components(layout, recipe).broadcast_codec.byte_count
+            )
+
+        self.buffer_size, self.costs = buffer_size, build_costs(recipe)
+        self._first_costs = build_costs(replace(recipe, omits_model=is_preinstalled))
+        self._transfers = TransferScheduler(
+            scenario, world, label_counts, class_names, profile, recipe
+        )
+
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
+        """Plan the next epoch. Raise InfeasibleError if no step can ever follow."""
+        scenario, world, training = self.scenario, self.world, self.scenario.training
+        require_feasibility(world, snapshot)
+        require_training_speed(training, world)
+        if snapshot.epoch == 1 and not can_downlink_update(
+            world, self.costs.cost, training.horizon_s
+        ):
+            raise InfeasibleError(
+                f"training.model_bytes = {training.model_bytes:g} makes an update of "
+                f"{self.costs.cost.update_bits / 8:g} bytes, which fits into no ground contact"
+            )
+        state = snapshot.exchange or ExchangeState.build_empty(world.satellite_count)
+        schedule = None
+        if snapshot.time_s >= state.next_transfer_s and len(state.buffer) < self.buffer_size:
+            schedule, next_transfer_s = self._transfers.schedule_epoch(snapshot)
+            state = replace(state, next_transfer_s=next_transfer_s)
+        if schedule is None:
+            costs = self.costs if snapshot.round_count else self._first_costs
+            schedule = SessionScheduler(scenario, world, costs, snapshot, state).build_schedule()
+        require_budget(training.energy_budget_wh, world, snapshot, schedule)
+        return schedule
+
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
+        """A later session requests a lost update again."""

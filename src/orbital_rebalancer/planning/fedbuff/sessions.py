@@ -1,0 +1,346 @@
+"""Schedules one epoch's sessions. The epoch ends when the buffer can be full."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.scheduling.budget import SLACK_WH
+from orbital_rebalancer.planning.scheduling.control_size import HEADER_BITS, bound_control_bits
+from orbital_rebalancer.planning.scheduling.links import get_ground_rate, get_links
+from orbital_rebalancer.records.arrays import HOP, LOAD, TRAINING, TRANSFER, HopKind
+from orbital_rebalancer.records.exchange import SESSION, Exchange, ExchangeState
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import RoundCost
+from orbital_rebalancer.training.sampler import compute_sample_counts
+
+MARGIN_S = 1e-5
+"""Separates consecutive actions, so that their order holds in floating point."""
+POLL_INTERVAL_S = 30.0
+"""Between the sessions of a satellite that is silent, or has no tile that the ground knows of."""
+POLL_STRETCH = 16
+"""A poll's hops last this many times as long as necessary, so that they cross a slowed link."""
+MIN_AFFORDABLE_UPLINK_S = 10.0
+"""A satellite charges until it can receive for this long, or the whole rest of the model."""
+MAX_PASS_S = 900.0
+"""A satellite that stays in contact for longer returns its update at once."""
+RANGE_BITS = 8 * 19
+"""The most that one range of an update's tiles encodes to."""
+SAMPLE_COUNT_STREAM = 0xFEDB
+
+
+class SessionCosts(NamedTuple):
+    """The round of one recipe, and the real size of its broadcast."""
+
+    recipe: Recipe
+    cost: RoundCost
+    broadcast_byte_count: int
+
+
+class _Link(NamedTuple):
+    """The fields of Links, for one contact."""
+
+    contact: int
+    source: int
+    target: int
+    start_s: float
+    end_s: float
+    rate_bps: float
+    light_s: float
+
+
+@dataclass
+class _Session:
+    """A session that fits into its two contacts, at least without a slice."""
+
+    satellite: int
+    uplink: _Link
+    downlink: _Link
+    start_s: float
+    plan_bits: float
+    plan_s: float
+    """The duration of the BROADCAST hop without a slice."""
+    report_bits: float
+    report_s: float
+    update_epoch: int
+    is_poll: bool
+    spare_j: float
+    """What remains for a slice and a training."""
+    first_byte: int = 0
+    byte_count: int = 0
+    slice_s: float = 0.0
+    sample_count: int = 0
+    training_s: float = 0.0
+
+    @property
+    def plan_arrival_s(self) -> float:
+        return self.start_s + self.plan_s + self.slice_s + self.uplink.light_s + MARGIN_S
+
+    @property
+    def report_start_s(self) -> float:
+        return max(self.plan_arrival_s, self.downlink.start_s)
+
+    @property
+    def report_arrival_s(self) -> float:
+        return self.report_start_s + self.report_s + self.downlink.light_s + MARGIN_S
+
+
+class SessionScheduler:
+    """Gives every satellite in contact with a station at most one session."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        world: World,
+        costs: SessionCosts,
+        snapshot: PlannerInput,
+        state: ExchangeState,
+    ) -> None:
+        self._scenario, self._world, self._snapshot, self._state = scenario, world, snapshot, state
+        self._recipe, self._cost, self._broadcast_byte_count = costs
+        self._bits_per_byte = self._cost.broadcast_bits / self._broadcast_byte_count
+        self._ground_s = scenario.ground.round_overhead_s + self._cost.server_s + MARGIN_S
+        self._tile_counts = snapshot.held_counts.sum(axis=1)
+
+    def build_schedule(self) -> Schedule:
+        start_s, training = self._snapshot.time_s, self._scenario.training
+        missing_count = training.get_buffer_size(len(self._tile_counts)) - len(self._state.buffer)
+        min_deadline_s = start_s + self._ground_s
+        if missing_count <= 0:
+            return self._convert_sessions([], min_deadline_s)
+        rate_bps = get_ground_rate(self._world, self._scenario.ground.rate_bps, is_uplink=False)
+        deadline_s = (
+            min_deadline_s + training.contact_wait_s + 2 * self._cost.update_bits / rate_bps
+        )
+        deadline_s = min(deadline_s, training.horizon_s, self._world.contacts.end_s)
+        deadline_s = max(deadline_s, min_deadline_s)
+        sessions = self._list_sessions(deadline_s)
+        arrivals_s = sorted(item.report_arrival_s for item in sessions if item.update_epoch)
+        if len(arrivals_s) >= missing_count:
+            deadline_s = arrivals_s[missing_count - 1] + self._ground_s + MARGIN_S
+        sessions = self._fit_sessions(sessions, deadline_s)
+        next_s = min(map(self._find_next_session_s, sessions), default=math.inf) + MARGIN_S
+        if max(next_s, min_deadline_s) < deadline_s:
+            sessions = self._fit_sessions(sessions, deadline_s := max(next_s, min_deadline_s))
+        return self._convert_sessions(sessions, deadline_s)
+
+    def _list_sessions(self, end_s: float) -> list[_Session]:
+        """Return each satellite's earliest session that ends by end_s, without a slice."""
+        snapshot, world, count = self._snapshot, self._world, self._world.satellite_count
+        links = get_links(world, snapshot.time_s, end_s, (), snapshot.slow_rates)
+        links = links.select(
+            ((links.source < count) != (links.target < count)) & (links.rate_bps > 0)
+        )
+        uplinks: dict[int, list[_Link]] = defaultdict(list)
+        downlinks: dict[int, list[_Link]] = defaultdict(list)
+        rows = map(_Link._make, zip(*(column.tolist() for column in links), strict=True))
+        for link in sorted(rows, key=lambda link: link.start_s):
+            (uplinks[link.target] if link.target < count else downlinks[link.source]).append(link)
+        if not uplinks:
+            return []
+        prepaid = world.energy.build_loads(
+            snapshot.open_transfers.hops, self._state.select_trainings()
+        )
+        idle = world.energy.debit_loads(
+            snapshot.levels_wh, snapshot.time_s, end_s, np.empty(0, LOAD), prepaid
+        )
+        spare_j = (idle.margins_wh - SLACK_WH) * HOUR_S
+        plan_bits, report_bits = np.add(bound_control_bits(snapshot, 2, 0, 0), HEADER_BITS)
+        sessions = (
+            self._find_session(
+                satellite,
+                [(up, down) for up in uplinks[satellite] for down in downlinks[satellite]],
+                float(plan_bits[satellite]),
+                float(report_bits[satellite]),
+                float(spare_j[satellite]),
+                end_s,
+            )
+            for satellite in sorted(uplinks)
+        )
+        return list(filter(None, sessions))
+
+    def _find_session(
+        self,
+        satellite: int,
+        pairs: list[tuple[_Link, _Link]],
+        plan_bits: float,
+        report_bits: float,
+        spare_j: float,
+        end_s: float,
+    ) -> _Session | None:
+        snapshot, client = self._snapshot, self._state.clients[satellite]
+        update_epoch, start_s = int(client["update_epoch"]), snapshot.time_s
+        if update_epoch:
+            training = client["start_s"], client["end_s"], client["pass_end_s"]
+            start_s = max(start_s, self._get_due_s(satellite, *training))
+        is_poll = bool(snapshot.silent[satellite]) or satellite in snapshot.unconfirmed
+        is_poll |= not (update_epoch or self._tile_counts[satellite])
+        if is_poll:
+            update_epoch, start_s = 0, max(start_s, client["session_s"] + POLL_INTERVAL_S)
+        elif update_epoch:
+            range_count = min(self._scenario.training.sample_limit, 2**16)
+            report_bits += self._cost.update_bits + RANGE_BITS * range_count
+        stretch, energy = POLL_STRETCH if is_poll else 1, self._world.energy
+        for uplink, downlink in pairs:
+            plan_s = stretch * plan_bits / uplink.rate_bps + MARGIN_S
+            report_s = stretch * report_bits / downlink.rate_bps + MARGIN_S
+            radio_j = plan_s * energy.receive_w[satellite] + report_s * energy.transmit_w[satellite]
+            session = _Session(
+                satellite,
+                uplink,
+                downlink,
+                float(max(start_s, uplink.start_s)),
+                plan_bits,
+                plan_s,
+                report_bits,
+                report_s,
+                update_epoch,
+                is_poll,
+                spare_j - float(radio_j),
+            )
+            if session.spare_j >= 0 and self._fit_sessions([session], end_s):
+                self._set_slice(session, 0.0)
+                return session
+        return None
+
+    def _fit_sessions(self, sessions: list[_Session], deadline_s: float) -> list[_Session]:
+        """Give each session the longest slice that deadline_s allows. Keep the useful ones."""
+        kept = []
+        for session in sessions:
+            uplink, downlink = session.uplink, session.downlink
+            arrival_s = deadline_s - self._ground_s * bool(session.update_epoch)
+            latest_s = min(downlink.end_s, arrival_s - downlink.light_s - MARGIN_S)
+            latest_s -= session.report_s
+            max_slice_s = min(uplink.end_s, latest_s - uplink.light_s - MARGIN_S)
+            max_slice_s -= session.start_s + session.plan_s
+            if max_slice_s >= 0 and latest_s >= downlink.start_s:
+                self._set_slice(session, max_slice_s)
+                if session.byte_count or session.update_epoch or session.is_poll:
+                    kept.append(session)
+        return kept
+
+    def _set_slice(self, session: _Session, max_slice_s: float) -> None:
+        """Set the slice, and the training that follows a last one. Energy may shorten both."""
+        satellite, energy, cost = session.satellite, self._world.energy, self._cost
+        client, tile_count = self._state.clients[satellite], int(self._tile_counts[satellite])
+        session.byte_count = session.sample_count = 0
+        session.slice_s = session.training_s = 0.0
+        if session.is_poll or not tile_count:
+            return
+        session.first_byte = int(client["byte_count"]) if client["base_epoch"] else 0
+        rest_count = self._broadcast_byte_count - session.first_byte
+        byte_s = self._bits_per_byte / session.uplink.rate_bps
+        speed, receive_w = self._world.tiles_per_s[satellite], energy.receive_w[satellite]
+        max_count = min(tile_count, self._scenario.training.sample_limit)
+        min_count = min(max_count, self._recipe.batch_size)
+        sample_j = cost.sample_cost / speed * energy.compute_w[satellite]
+        spare_j = session.spare_j - sample_j * (
+            min_count + cost.fixed_sample_cost / cost.sample_cost
+        )
+        if spare_j < receive_w * min(rest_count * byte_s, MIN_AFFORDABLE_UPLINK_S):
+            return
+        slice_s = min(max_slice_s, spare_j / receive_w) if receive_w else max_slice_s
+        byte_count = min(int(slice_s / byte_s), rest_count)
+        if byte_count < rest_count and self._recipe.omits_model:
+            return  # A later epoch may have another recipe, and so another size.
+        session.byte_count, session.slice_s = byte_count, byte_count * byte_s
+        if byte_count == rest_count:
+            spare_j = max(spare_j - session.slice_s * receive_w, 0.0)
+            further_count = spare_j / sample_j if sample_j else max_count
+            session.sample_count = int(min(min_count + further_count, max_count))
+            work = cost.fixed_sample_cost + cost.sample_cost * session.sample_count
+            session.training_s = float(work / speed)
+
+    def _find_pass_end_s(self, session: _Session) -> float:
+        """Follow the contacts that continue session's downlink, for at most MAX_PASS_S."""
+        link, contacts, end_s = session.downlink, self._world.contacts, session.downlink.end_s
+        if end_s < (limit_s := session.plan_arrival_s + MAX_PASS_S):
+            indices = contacts.get_overlapping(end_s, limit_s)
+            rows = contacts.rows[indices]
+            rows = rows[(rows["source"] == link.source) & (rows["target"] == link.target)]
+            for row_start_s, row_end_s in rows[["start_s", "end_s"]].tolist():
+                end_s = row_end_s if row_start_s <= end_s + MARGIN_S else end_s
+        return min(end_s, limit_s)
+
+    def _get_due_s(self, satellite: int, start_s: float, end_s: float, pass_end_s: float) -> float:
+        """Return when the update of the training from start_s to end_s may be requested.
+
+        Within one pass it is not requested while the buffer has another one of its satellite,
+        because most would be discarded.
+        """
+        is_prompt = self._scenario.training.same_pass_return or pass_end_s >= start_s + MAX_PASS_S
+        is_prompt = is_prompt and all(item.satellite != satellite for item in self._state.buffer)
+        return (end_s if is_prompt else max(end_s, pass_end_s)) + MARGIN_S
+
+    def _find_next_session_s(self, session: _Session) -> float:
+        """Return when the satellite could need another session, and so another epoch."""
+        if not session.sample_count:
+            is_done = not (session.byte_count or session.is_poll)
+            ground_s = self._ground_s * bool(session.update_epoch)
+            return math.inf if is_done else session.report_arrival_s + ground_s
+        start_s, pass_end_s = session.plan_arrival_s, self._find_pass_end_s(session)
+        due_s = self._get_due_s(
+            session.satellite, start_s, start_s + session.training_s, pass_end_s
+        )
+        is_same_pass = due_s < pass_end_s
+        return max(due_s, session.report_arrival_s + self._ground_s) if is_same_pass else math.inf
+
+    def _convert_sessions(self, sessions: list[_Session], deadline_s: float) -> Schedule:
+        snapshot, clients = self._snapshot, self._state.clients
+        hops, trainings, rows = [], [], []
+        totals = np.zeros(self._world.satellite_count, np.int64)
+        for session in sessions:
+            satellite, pass_end_s = session.satellite, 0.0
+            for kind, link, start_s, duration_s, bits in (
+                (
+                    HopKind.BROADCAST,
+                    session.uplink,
+                    session.start_s,
+                    session.plan_s + session.slice_s,
+                    session.plan_bits + session.byte_count * self._bits_per_byte,
+                ),
+                (
+                    HopKind.REDUCE,
+                    session.downlink,
+                    session.report_start_s,
+                    session.report_s,
+                    session.report_bits,
+                ),
+            ):
+                end_s = min(start_s + duration_s, link.end_s)
+                ends = link.source, link.target
+                hops.append((kind, False, *ends, link.contact, -1, start_s, end_s, bits))
+            if session.sample_count:
+                start_s, totals[satellite] = session.plan_arrival_s, session.sample_count
+                trainings.append((satellite, start_s, start_s + session.training_s))
+                pass_end_s = self._find_pass_end_s(session)
+            base_epoch = (clients["base_epoch"][satellite] or snapshot.epoch) * bool(
+                session.byte_count
+            )
+            bounds = session.first_byte, session.first_byte + session.byte_count
+            rows.append((satellite, base_epoch, *bounds, session.update_epoch, pass_end_s))
+        sample_counts = np.zeros_like(snapshot.held_counts)
+        if trainings:
+            rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
+            sampler, trains = self._scenario.training.get_sampler(), totals > 0
+            held_counts = snapshot.held_counts[trains]
+            sample_counts[trains] = compute_sample_counts(held_counts, totals[trains], sampler, rng)
+        return Schedule(
+            start_s=snapshot.time_s,
+            deadline_s=deadline_s,
+            hops=np.array(hops, HOP),
+            training=np.array(trainings, TRAINING),
+            sample_counts=sample_counts,
+            eligible=np.zeros(len(totals), bool),
+            transfers=np.zeros(0, TRANSFER),
+            recipe=self._recipe,
+            exchange=Exchange(
+                sessions=np.array(rows, SESSION), next_transfer_s=self._state.next_transfer_s
+            ),
+        )

@@ -1,0 +1,51 @@
+"""How an epoch changes the ExchangeState."""
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState
+from orbital_rebalancer.records.schedule import Schedule
+
+
+def advance_exchange(
+    state: ExchangeState,
+    epoch: int,
+    version: int,
+    schedule: Schedule,
+    outcome: ExchangeOutcome,
+    reported: BoolArray,
+) -> ExchangeState:
+    """Return state after epoch, which began with model version.
+
+    A planned training counts as begun even without a report, so that no later one overlaps it.
+    """
+    clients, exchange = state.clients.copy(), schedule.exchange
+    trainings = {row[0]: row[1:] for row in schedule.training.tolist()}
+    for satellite, base_epoch, _, stop_byte, update_epoch, pass_end_s in (
+        exchange.sessions.tolist() if exchange else ()
+    ):
+        client = clients[satellite]
+        client["session_s"] = schedule.deadline_s
+        base_version = version if base_epoch == epoch else client["base_version"]
+        if update_epoch and reported[satellite]:
+            client["update_epoch"] = 0
+        if satellite in trainings:
+            client["start_s"], client["end_s"] = trainings[satellite]
+            client["update_epoch"], client["update_version"] = epoch, base_version
+            client["base_epoch"] = client["last_epoch"] = 0
+            client["pass_end_s"] = pass_end_s
+        elif satellite in outcome.confirmed:
+            client["base_epoch"], client["base_version"] = base_epoch, base_version
+            client["byte_count"] = stop_byte
+        elif base_epoch and reported[satellite]:
+            client["base_epoch"] = 0
+    has_ended = (clients["last_epoch"] == 0) & (clients["end_s"] <= schedule.deadline_s)
+    clients["last_epoch"][has_ended] = epoch
+    files = state.broadcast_files | {epoch: outcome.broadcast_file}
+    removed = {row[:2] for row in (*outcome.discards, *outcome.applied)}
+    return ExchangeState(
+        clients=clients,
+        buffer=tuple(item for item in state.buffer + outcome.arrivals if item.key not in removed),
+        broadcast_files={
+            key: files[key] for key in sorted({*clients["base_epoch"].tolist()} - {0})
+        },
+        next_transfer_s=exchange.next_transfer_s if exchange else state.next_transfer_s,
+    )

@@ -1,0 +1,121 @@
+"""The epochs in which a FedBuff job moves and restores tiles. They take at most half of the time.
+
+They have no sessions, because their forests use the same ground links.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.policies.registry import build_policy, read_table_counts
+from orbital_rebalancer.planning.redistribution import count_free_tiles
+from orbital_rebalancer.planning.restoration_planner import (
+    RESERVED_HOP_COUNT,
+    SPENDABLE_ENERGY_SHARE,
+)
+from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.planning.routing.state import build_routing_state
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.snapshots import apply_transfers, delay_snapshot
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.records.exchange import SESSION, Exchange
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+
+EPOCH_S = 30.0
+MOVING_ENERGY_SHARE = 0.5
+"""Of a satellite's spare energy, unless tiles are missing."""
+
+
+class TransferScheduler:
+    """Serves a policy that fixes its demand. The policy "planned" moves nothing."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        world: World,
+        label_counts: IntArray,
+        class_names: Sequence[str],
+        profile: JobProfile,
+        recipe: Recipe,
+    ) -> None:
+        self._scenario, self._world, self._label_counts = scenario, world, label_counts
+        satellite_names = world.node_names[: world.satellite_count]
+        table_counts = read_table_counts(
+            scenario, satellite_names, class_names, label_counts, profile.table_counts
+        )
+        self._policy = build_policy(scenario.planner.policy, label_counts, table_counts)
+        self._predictor = build_predictor(scenario, profile, recipe)
+        self._budget = EnergyBudget(world, scenario.training)
+        self._router = Router(world, scenario.data.tile_bytes)
+
+    def schedule_epoch(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:
+        """Return an epoch if it has tiles to send or to confirm, and when to call again."""
+        world, start_s, next_s = self._world, snapshot.time_s, snapshot.time_s + EPOCH_S
+        open_rows, demand = snapshot.open_transfers.rows, self._compute_demand(snapshot)
+        planning_s = self._scenario.planner.planning_s
+        planning_s = 0.0 if demand is None or planning_s == "measured" else planning_s
+        end_s = min(self._scenario.training.horizon_s, world.contacts.end_s)
+        has_work = demand or len(open_rows) or snapshot.missing_counts.any()
+        if not has_work or next_s + planning_s >= end_s:
+            return None, next_s
+        snapshot = delay_snapshot(snapshot, world, planning_s)
+        class_counts = np.count_nonzero(snapshot.missing_counts, axis=1)
+        if demand is not None:
+            class_counts += snapshot.held_counts.shape[1]
+        hop_counts = RESERVED_HOP_COUNT * class_counts
+        draft = draft_control_epoch(world, self._budget, snapshot, EPOCH_S, hop_counts)
+        draft = draft.add_probes(world, snapshot)
+        share = SPENDABLE_ENERGY_SHARE if snapshot.missing_counts.any() else MOVING_ENERGY_SHARE
+        free_counts = count_free_tiles(self._scenario, world, snapshot)
+        routing = build_routing_state(snapshot, draft.forest, free_counts, share * draft.margins_wh)
+        # Tiles that arrive before the report need no further epoch for their handoff.
+        departures_s = draft.forest.departures_s[: world.satellite_count].clip(snapshot.time_s)
+        routing, deadline_s = replace(routing, window_end_s=departures_s), draft.forest.deadline_s
+        plan = FlowPlan()
+        if demand is not None:
+            plan = self._router.solve(demand, routing, snapshot.time_s, deadline_s)
+        schedule = draft.build_schedule(snapshot, self._router.pack(plan, routing))
+        has_receipts = np.isin(open_rows["target"], draft.forest.members).any()
+        if not (len(schedule.transfers) or has_receipts):
+            return None, next_s
+        next_s = 2 * deadline_s - start_s
+        exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
+        reason = demand.reason if demand else None
+        return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
+
+    def _compute_demand(self, snapshot: PlannerInput) -> Demand | None:
+        """Return the policy's demand once the open transfers are complete, unless it is empty."""
+        if self._policy is None:
+            return None
+        world, training, time_s = self._world, self._scenario.training, snapshot.time_s
+        held_counts = apply_transfers(
+            snapshot, snapshot.open_transfers.list_unsettled()
+        ).held_counts
+        indices = world.contacts.get_overlapping(time_s, time_s + EPOCH_S)
+        context = PolicyContext(
+            scenario=self._scenario,
+            predictor=self._predictor,
+            time_s=time_s,
+            round_count=snapshot.round_count,
+            initial_counts=self._label_counts.copy(),
+            held_counts=held_counts,
+            sample_totals=np.minimum(held_counts.sum(axis=1), training.sample_limit),
+            round_s=time_s / snapshot.round_count if snapshot.round_count else EPOCH_S,
+            remaining_s=training.horizon_s - time_s,
+            arrival_s=EPOCH_S,
+            contacts=world.contacts.rows.take(indices),
+            cohort_shares=np.ones(world.satellite_count),
+            levels_wh=snapshot.levels_wh.copy(),
+            spare_wh=self._budget.compute_spare_energy(snapshot, time_s),
+            tiles_per_s=world.tiles_per_s.copy(),
+        )
+        return None if (demand := self._policy(context)).is_empty else demand

@@ -1,0 +1,1 @@
+"""FedBuff on the ground and on a satellite. records/exchange.py defines its terms."""
