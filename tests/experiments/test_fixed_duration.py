@@ -144,3 +144,25 @@ def test_duration_has_a_unit(text, expected_s):
 def test_invalid_duration_is_refused(text):
     with pytest.raises(InputError, match="--times"):
         parse_duration("--times", text)
+
+
+def test_forecast_lasts_until_the_horizon_or_the_budget():
+    options = [*SMALL_JOB[2:-1], "--set=training.objective=accuracy", "--policy=none"]
+    plan = run_json_command("plan", *options, "--set=training.horizon_s=20000")
+    assert (plan["forecast_end_s"], plan["ground_training_s"]) == (20000, None)
+    assert any(row["reaches_target"] for row in plan["alternatives"])  # It levels off earlier.
+    assert sum(plan["time_use"].values()) == pytest.approx(20000)
+    shorter = run_json_command("plan", *options, "--set=training.horizon_s=10000")
+    assert plan["predicted_round_count"] == pytest.approx(
+        2 * shorter["predicted_round_count"], rel=0.2
+    )
+    options += [f"--set=training.energy_budget_wh={plan['energy_wh'] / 2}"]
+    limited = run_json_command("plan", *options, "--set=training.horizon_s=20000", exit_status=3)
+    assert limited["forecast_end_s"] == pytest.approx(10000, rel=0.2)
+
+
+def test_report_of_a_run_names_no_target(finished_run, tmp_path):
+    run_command("report", finished_run[0], "--output", tmp_path / "page.html")
+    page = (tmp_path / "page.html").read_text()
+    assert f"Version {finished_run[1]['model_version']} had the best validation accuracy" in page
+    assert not any(text in page for text in ("Target missed", "time-to-target", "the target"))

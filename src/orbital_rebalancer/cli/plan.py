@@ -58,13 +58,17 @@ def plan_moves(
         report = build_plan_report(load_inputs(scenario), output and convert_path(output))
     for notice in report["notices"]:
         print_message(f"Notice: {notice}")
+    training = scenario.training
     if as_json:
         print_json(report)
+    elif training.has_fixed_duration:
+        _print_fixed_duration_plan(report)
     else:
         _print_plan(report)
     if output is not None:
         print_message(f"Execute the saved moves with: run --policy table:{report['moves_file']}")
-    if not report["reaches_target"]:
+    reaches_horizon = training.has_fixed_duration and report["forecast_end_s"] >= training.horizon_s
+    if not (report["reaches_target"] or reaches_horizon):
         print_message(f"Stopped: {report['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
 
@@ -122,6 +126,31 @@ def _print_plan(report: dict[str, Any]) -> None:
             f"From {_format_seconds(reason.time_s)} on, the planner supplies the trainers of "
             f"{reason.algorithm} with up to {reason.floor_count:,} tiles a class."
         )
+    if report["moves"]:
+        _print_moves(report["moves"])
+
+
+def _print_fixed_duration_plan(report: dict[str, Any]) -> None:
+    print(f"{report['satellite_count']:,} satellites, {report['tile_count']:,} tiles\n")
+    keys = (
+        "policy",
+        "forecast_end_s",
+        "predicted_round_count",
+        "moved_tile_count",
+        "energy_wh",
+        "algorithm",
+        "aggregator",
+    )
+    print_table(
+        ("policy", "time (s)", "rounds", "moved tiles", "energy (Wh)", "algorithm", "leader"),
+        ([forecast[key] for key in keys] for forecast in report["forecasts"]),
+    )
+    _print_time_use(report)
+    _print_alternatives(report["alternatives"])
+    print(
+        "Each time is when the accuracy is predicted to level off. If that is after the horizon, "
+        "the candidate wins that delivers the most training before it."
+    )
     if report["moves"]:
         _print_moves(report["moves"])
 

@@ -34,12 +34,13 @@ def start_analyses(directory: RunDirectory, stack: ExitStack) -> Analyses:
     The workers end with stack. They are forked, so the forecasts and the map share one world.
     """
     check = stack.enter_context(start_call(partial(check_directory, directory)))
-    own_policy = read_stored_scenario(directory.scenario).planner.policy
+    scenario = read_stored_scenario(directory.scenario)
     try:
         world = rebuild_world(directory)
     except InputError as error:
         return Analyses(check, error, [])
-    policies = [name for name in BASELINE_POLICIES if name != own_policy]
+    policies = [name for name in BASELINE_POLICIES if name != scenario.planner.policy]
+    policies *= not scenario.training.has_fixed_duration  # It has no time to compare.
     baselines = [
         stack.enter_context(start_call(partial(predict_baseline, directory, world, name)))
         for name in policies

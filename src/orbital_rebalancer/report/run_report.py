@@ -57,12 +57,14 @@ from orbital_rebalancer.report.time_findings import (
 from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
 
+PREDICTION_CAPTION = (
+    " Hollow markers are fault-free predictions from the initial state, with 90% intervals. Other "
+    "policies were not run here; the compare command measures them."
+)
 SECTION_TEXTS = {
     "accuracy": (
         "Accuracy",
-        "Class-balanced validation accuracy of each committed model. Hollow markers are "
-        "fault-free predictions from the initial state, with 90% intervals. Other policies were "
-        "not run here; the compare command measures them.",
+        "Class-balanced validation accuracy of each committed model.",
     ),
     "time-use": ("Time by cause", ""),
     "round-time": (
@@ -136,10 +138,12 @@ def build_run_report(
     figures = render_figures(drawings, figure_format)  # while the baselines are predicted
     baselines, notices = _collect_baselines(analyses)
     times = _list_own_times(run) + baselines
-    tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
-    drawing = {"time-to-target": partial(training_figures.draw_time_to_target, times)}
-    figures["accuracy"] |= render_figures({"accuracy": drawing}, figure_format)["accuracy"]
     notes = {"map": map_notice, "time-use": compare_with_forecast(run)}
+    if not run.scenario.training.has_fixed_duration:
+        tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
+        drawing = {"time-to-target": partial(training_figures.draw_time_to_target, times)}
+        figures["accuracy"] |= render_figures({"accuracy": drawing}, figure_format)["accuracy"]
+        notes["accuracy"] = PREDICTION_CAPTION
     sections = [
         Section(
             name,

@@ -74,6 +74,8 @@ def compare_with_forecast(run: RunData) -> str:
         return f"{text} It has no forecast."
     pace = _format_pace(forecast["mission_time_s"], forecast["round_count"])
     text += f" The forecast at its start was {pace}"
+    if run.scenario.training.has_fixed_duration:
+        return f"{text}."
     text += "." if forecast["reaches_target"] else ", without reaching the target."
     if not (summary["reached_target"] and forecast["reaches_target"]):
         return f"{text} The two do not end at the same accuracy, so compare the times per round."

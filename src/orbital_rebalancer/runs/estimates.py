@@ -100,8 +100,12 @@ def forecast_workload(inputs: Inputs) -> Workload:
             profile,
             **options,
         )
-        round_count = ROUND_COUNT_MARGIN * forecast.round_count
-        if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:
+        round_count, training = ROUND_COUNT_MARGIN * forecast.round_count, inputs.scenario.training
+        if (
+            not forecast.reaches_target
+            and training.stop_on_plateau
+            and not training.has_fixed_duration
+        ):
             round_count = min(round_count, bound_workload(inputs).round_count)
         if profile.unreachable_reason:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)

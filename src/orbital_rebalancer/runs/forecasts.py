@@ -98,13 +98,15 @@ def load_forecast_values(
     """
 
     def compute_summary() -> _Values:
+        from orbital_rebalancer.planning.fixed_duration import extend_forecast
         from orbital_rebalancer.planning.forecast import forecast_run
         from orbital_rebalancer.planning.ground.choice import forecast_ground_run
 
         retain_heap()
         gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
         planner = prepared or Planner(scenario, world, label_counts, class_names, profile)
-        return select_values(forecast_ground_run(planner) or forecast_run(planner, **options))
+        forecast = forecast_ground_run(planner) or forecast_run(planner, **options)
+        return select_values(extend_forecast(forecast, scenario.training))
 
     if _has_user_code(scenario):
         return compute_summary()  # The user's code may read anything.
@@ -148,6 +150,8 @@ def _has_user_code(scenario: Scenario) -> bool:
 def predict_ground_training(inputs: Inputs, profile: JobProfile) -> float | None:
     """Return the mission time of the policy downlink, or without its rate a rough estimate."""
     scenario, job = inputs.scenario, (inputs.world, inputs.label_counts)
+    if scenario.training.has_fixed_duration:
+        return None
     if scenario.ground.tiles_per_s is None:
         return estimate_ground_training(scenario, *job, profile)
     scenario = apply_overrides(scenario, {"planner.policy": "downlink"}, validate=False)

@@ -5,11 +5,14 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import PlanExplanation
+from orbital_rebalancer.planning.fixed_duration import extend_forecast
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.ground.choice import explain_job
 from orbital_rebalancer.planning.planner import Planner
@@ -45,6 +48,11 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
     explanation = _explain_with_timeouts(planner)
+    training = inputs.scenario.training
+    extended = {
+        name: extend_forecast(item, training) for name, item in explanation.forecasts.items()
+    }
+    explanation = replace(explanation, forecasts=extended)
     obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
     chosen = explanation.forecasts.get("none") if obstacle else None
@@ -64,6 +72,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         for name in dict.fromkeys((policy, "none", "full", "downlink"))
         if (forecast := chosen if name == policy else explanation.forecasts.get(name))
     ]
+    has_times = not (obstacle or training.has_fixed_duration)
     return {
         **_describe_chosen_forecast(inputs, chosen),
         "planning_wall_s": explanation.planning_wall_s,
@@ -71,9 +80,9 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         "forecasts": forecasts,
         "alternatives": () if obstacle else explanation.alternatives,
         "phases": chosen.phases,
-        "algorithms": () if obstacle else explanation.algorithms,
-        "curve": () if obstacle else _describe_curve(explanation.forecasts),
-        "energy_curve": () if obstacle else explanation.energy_curve,
+        "algorithms": explanation.algorithms if has_times else (),
+        "curve": _describe_curve(explanation.forecasts) if has_times else (),
+        "energy_curve": explanation.energy_curve if has_times else (),
         "move_reasons": chosen.move_reasons,
         "moves_file": moves_path,
         "moves": _describe_moves(inputs, chosen),
