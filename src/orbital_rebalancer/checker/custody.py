@@ -343,6 +343,7 @@ class Custody:
             self._ever_missing.add(self._held.find_absent(previous))
         has_evidence = self._shows_damage(event)
         self._was_disturbed |= has_evidence
+        self._was_full |= count_tiles(event.ranges) + 1 > self._max_tile_count
         if self._follows_gap and (self._is_damaged or has_evidence):
             for epoch, change in self._owned.changes:  # the gap may hide their Stored events
                 is_provisional = self._get_durable_epoch() < epoch <= self._epoch

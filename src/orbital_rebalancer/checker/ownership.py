@@ -26,6 +26,7 @@ class Change:
     returned: Ranges = field(default_factory=list)
     """The missing tiles among sent that returned from a copy, which may be the satellite's own."""
     unlisted_copies: Ranges = field(default_factory=list)
+    captured: Ranges = field(default_factory=list)
 
 
 class Handoff(NamedTuple):
@@ -118,6 +119,7 @@ class Ownership:
                     changes[satellite].unlisted_copies.append((first, stop))
                 for report in epoch.commit.captures or ():
                     changes[report.satellite].received += report.tiles
+                    changes[report.satellite].captured += report.tiles
                 for satellite, change in changes.items():
                     self.tiles[satellite].changes.append((epoch.number, change))
         final_epoch = log.head.base_epoch

@@ -39,3 +39,7 @@ def _list_recorded_copies(
         for owner, tiles in enumerate(ownership.tiles):
             if copies := tiles.seek_commit(epoch).find_present(unlisted):
                 yield owner, copies
+        for owner, tiles in enumerate(ownership.tiles):  # Only another fork had their capture.
+            for _, other in tiles.changes if pending.find_present(unlisted) else ():
+                if copies := TileSet(pending.find_present(unlisted)).find_present(other.captured):
+                    yield owner, copies

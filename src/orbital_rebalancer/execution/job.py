@@ -7,6 +7,9 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from pathlib import Path
 
+import numpy as np
+from msgspec import UNSET
+
 from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.true_rates import TrueRates
@@ -19,6 +22,7 @@ from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSc
 from orbital_rebalancer.execution.throttle import count_finished_samples
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+from orbital_rebalancer.protocol.capture import BLINDING_FAULT_KINDS, Camera
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.model_server import ModelConfig
@@ -26,10 +30,12 @@ from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
+from orbital_rebalancer.records.captures import CaptureRecord
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.history import HistoryEvent
+from orbital_rebalancer.records.history import FaultInjected, HistoryEvent
 from orbital_rebalancer.records.log import Genesis, get_stopping_limits
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.references import build_references
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
@@ -71,7 +77,12 @@ class Job:
 
     @cached_property
     def archive(self) -> TileArchive:
-        return TileArchive(self.dataset, self.initial_counts, self.scenario, self.world)
+        is_captured = self.dataset.captures is not None
+        return TileArchive(self.dataset, self._id_counts, self.scenario, self.world, is_captured)
+
+    @property
+    def _id_counts(self) -> IntArray:
+        return self.dataset.captures.label_counts if self.dataset.captures else self.initial_counts
 
     @cached_property
     def initial_ranges(self) -> list[Ranges]:
@@ -79,7 +90,7 @@ class Job:
 
     @cached_property
     def class_offsets(self) -> list[int]:
-        return list(map(int, compute_class_offsets(self.initial_counts)))
+        return list(map(int, compute_class_offsets(self._id_counts)))
 
     @cached_property
     def role_faults(self) -> dict[int, Fault]:
@@ -143,6 +154,14 @@ class Job:
         horizon_s = scenario.training.horizon_s
         return FaultSchedule(self.faults, satellites, checkpoint, horizon_s, outages)
 
+    def list_camera_faults(self, begun: Iterable[FaultInjected]) -> list[tuple[int, Fault]]:
+        """Return (node, fault) for each target of begun that may miss captures."""
+        return [
+            (target, Fault(event.time_s, event.kind, (), False, event.duration_s))
+            for event in (begun if self.dataset.captures else ())
+            for target in (event.targets if event.kind in BLINDING_FAULT_KINDS else ())
+        ]
+
     def get_energy_model(self, satellite: int) -> EnergyModel:
         """Return the model of satellite alone, which is built once."""
         if satellite not in self._energy_models:
@@ -153,12 +172,26 @@ class Job:
     def build_world_record(self) -> WorldRecord:
         """Return the physical values that a checker needs."""
         values = {**vars(self.world.energy), **vars(self.world), "format_version": FORMAT_VERSION}
+        values["captures"] = UNSET
+        if schedule := self.dataset.captures:
+            tile_ids = np.arange(len(schedule.times_s))
+            digests = self.archive.build_digest_function(len(tile_ids))(tile_ids)
+            values["captures"] = CaptureRecord(schedule, build_references(tile_ids, digests))
         return WorldRecord(**{name: values[name] for name in WorldRecord.__struct_fields__})
 
     def build_satellite_config(
-        self, satellite: int, read_contact: Callable[[int], bytes]
+        self,
+        satellite: int,
+        read_contact: Callable[[int], bytes],
+        read_faults: Callable[[], Iterable[Fault]] = list,
     ) -> SatelliteConfig:
-        """read_contact returns the CONTACT row with an index, or b"" if there is none."""
+        """read_contact returns the CONTACT row with an index, or b"" if there is none.
+
+        read_faults returns the satellite's results of list_camera_faults so far.
+        """
+        camera = None
+        if captures := self.dataset.captures:
+            camera = Camera(captures, satellite, self.archive.render_tiles, read_faults)
 
         def is_link_open(hop: Hop) -> bool:
             if hop.contact == LOOPBACK_CONTACT:
@@ -187,6 +220,7 @@ class Job:
             has_archive=self.scenario.ground.archive,
             is_asynchronous=self.scenario.training.is_asynchronous,
             is_link_open=is_link_open,
+            camera=camera,
         )
         if (factors := self.true_world.rates.get_processor(satellite)) is None:
             return config
@@ -234,6 +268,7 @@ class Job:
             levels_wh=self.world.energy.initial_wh,
             has_archive=self.scenario.ground.archive,
             run_id=self.run_id,
+            class_offsets=tuple(self.class_offsets) if self.dataset.captures else UNSET,
             limits=get_stopping_limits(self.scenario.training),
         )
         validation = self.dataset.validation

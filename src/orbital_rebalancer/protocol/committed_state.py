@@ -1,9 +1,11 @@
 """The committed state: what replaying the log gives."""
 
 from dataclasses import dataclass, field, replace
+from typing import cast
 
 import msgspec
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -24,6 +26,7 @@ from orbital_rebalancer.protocol.suspicion import (
 )
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
+from orbital_rebalancer.records.captures import CaptureReport, ReportedCaptures
 from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState
 from orbital_rebalancer.records.log import (
     Commit,
@@ -81,6 +84,7 @@ class CommittedState:
     slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
+    captures: ReportedCaptures | UnsetType = UNSET
     ground_tile_files: tuple[str, ...] = ()
     ground_buffer_file: str = ""
     """See GroundFiles."""
@@ -90,10 +94,16 @@ class CommittedState:
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
         """Return the state at mission time 0."""
+        counts, captures = genesis.initial_counts, cast(ReportedCaptures | UnsetType, UNSET)
+        ownership = Ownership.from_counts(counts)
+        if genesis.class_offsets:
+            ownership = Ownership.from_class_offsets(len(counts), np.array(genesis.class_offsets))
+            captures = ReportedCaptures(counts.sum(axis=1), counts)
         return CommittedState(
             epoch=0,
             time_s=0.0,
-            ownership=Ownership.from_counts(genesis.initial_counts),
+            ownership=ownership,
+            captures=captures,
             levels_wh=genesis.levels_wh,
             silent=np.zeros(len(genesis.levels_wh), bool),
             suspects=np.zeros(len(genesis.levels_wh), bool),
@@ -193,7 +203,19 @@ class CommittedState:
         if files := commit.ground_files:
             names = self.ground_tile_files + (files.tiles,) * bool(files.tiles)
             committed = replace(committed, ground_tile_files=names, ground_buffer_file=files.buffer)
+        if commit.captures:
+            committed = committed._add_captures(commit.captures)
         return committed._add_version(commit.model, commit.time_s) if commit.model else committed
+
+    def _add_captures(self, reports: tuple[CaptureReport, ...]) -> "CommittedState":
+        assert self.captures, "only a satellite with a camera reports captures"
+        tiles = [(report.satellite, *bounds) for report in reports for bounds in report.tiles]
+        rows = np.array(tiles, OWNED_RANGE)
+        return replace(
+            self,
+            ownership=self.ownership.assign_ranges(rows, rows["satellite"], False),
+            captures=self.captures.add_reports(reports, self.ownership.class_offsets),
+        )
 
     def _add_loss_share(self, plan: Plan, commit: Commit) -> tuple[float, ...]:
         missed_hops = commit.missed_hops[0] if commit.missed_hops else None
@@ -240,12 +262,15 @@ class CommittedState:
 
     def build_snapshot(self) -> PlannerInput:
         """Return the planner's view of this state."""
-        ranges, range_counts = list_kept_ranges(self.ownership, self.retained, self.has_archive)
+        ranges, range_counts = list_kept_ranges(
+            self.ownership, self.retained, self.has_archive, captures=self.captures or None
+        )
         retained_counts, ground_counts = None, self.ownership.ground_counts
         if len(unreleased := select_unreleased(self.retained)):
             firsts, stops, satellites, _ = unreleased.T
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
+            captures=self.captures or None,
             exchange=self.exchange,
             retained_counts=retained_counts,
             unrestorable_counts=None if self.has_archive else self.ownership.counts[1].sum(axis=1),

@@ -22,6 +22,7 @@ from orbital_rebalancer.records.arrays import (
     OWNED_RANGE,
     HopKind,
 )
+from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.log import Admission, Commit, MissedHop, ModelVersion, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -228,6 +229,9 @@ class EpochOutcome:
         locked = merge_ranges(self.ledger.list_locked_ranges()[["first", "stop"]].tolist())
         return list_returns(self._committed.ownership, reclaimed, locked)
 
+    def _list_captures(self) -> tuple[CaptureReport, ...]:
+        return tuple(sorted(filter(None, (item.captures for item in self.total.reports.values()))))
+
     def build_commit(self, previous_hash: bytes, model: ModelVersion | None) -> Commit:
         """Return the epoch's commit."""
         time_s = self.deadline_s + self.outage_s
@@ -245,6 +249,7 @@ class EpochOutcome:
             previous_hash=previous_hash,
             epoch=self.plans[0].epoch,
             returns=self._list_returns(),
+            captures=self._list_captures() or msgspec.UNSET,
             unlisted_copies=tuple(
                 (satellite, *bounds)
                 for satellite, report in sorted(self.total.reports.items())

@@ -16,6 +16,7 @@ from orbital_rebalancer.protocol.messages import PlanParts
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.transfer_ledger import convert_to_handoffs
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -162,6 +163,7 @@ def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:
         == (committed.time_s, committed.model_version, committed.failed_links)
         and (assumed.dead_links, assumed.slow_rates) == (committed.dead_links, committed.slow_rates)
         and assumed.loss_shares == committed.loss_shares
+        and encode(assumed.captures or None) == encode(committed.captures or None)
         and (assumed.epoch, assumed.spent_wh) == (committed.epoch, committed.spent_wh)
         and np.array_equal(assumed.levels_wh, committed.levels_wh)
         and assumed.ledger.transfers == committed.ledger.transfers

@@ -7,6 +7,7 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
+from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Admission, MissedHop
 from orbital_rebalancer.records.recipe import Recipe
@@ -185,6 +186,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """Without an archive, the tiles that it holds although the plan does not list them."""
     slow_rates: list[tuple[int, float]] = []
     """(peer, true rate over the planned one) of its slow links. Its processor has its own index."""
+    captures: CaptureReport | None = None
 
 
 def build_class_mask(sample_counts: Sequence[int]) -> bytes:

@@ -24,7 +24,7 @@ def compute_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
 class Ownership:
     """Interval i is [bounds[i], bounds[i + 1]). No interval spans two classes.
 
-    The owner satellite_count is the ground.
+    The owner satellite_count is the ground. The next one has the ids that are not captured.
     """
 
     satellite_count: int
@@ -51,6 +51,19 @@ class Ownership:
             np.zeros(len(owners), bool),
             np.zeros(initial_counts.shape, bool),
         )
+
+    @staticmethod
+    def from_class_offsets(satellite_count: int, class_offsets: IntArray) -> "Ownership":
+        """Return the ownership before the first capture."""
+        bounds = np.unique(class_offsets)
+        owners = np.full(len(bounds) - 1, satellite_count + 1)
+        is_missing = np.zeros(len(owners), bool)
+        is_changed = np.zeros((satellite_count, len(class_offsets) - 1), bool)
+        return Ownership(satellite_count, class_offsets, bounds, owners, is_missing, is_changed)
+
+    @property
+    def is_unowned(self) -> BoolArray:
+        return self.owners > self.satellite_count
 
     def assign_ranges(self, rows: RecordArray, owners: IntArray, is_missing: bool) -> "Ownership":
         """Return the map after the disjoint [first, stop) rows pass to owners, which are nodes."""
@@ -91,7 +104,7 @@ class Ownership:
 
     def _get_group(self, missing: BoolArray, owners: IntArray, classes: IntArray) -> IntArray:
         class_count = len(self.class_offsets) - 1
-        return np.asarray((missing * (self.satellite_count + 1) + owners) * class_count + classes)
+        return np.asarray((missing * (self.satellite_count + 2) + owners) * class_count + classes)
 
     @cached_property
     def _groups(self) -> IntArray:
@@ -100,16 +113,16 @@ class Ownership:
     @cached_property
     def counts(self) -> IntArray:
         """Tile counts by [is_missing, satellite, class]."""
-        return self._owner_counts[:, :-1].copy()
+        return self._owner_counts[:, :-2].copy()
 
     @property
     def ground_counts(self) -> IntArray:
         """The ground's tile counts by class."""
-        return np.asarray(self._owner_counts[0, -1])
+        return np.asarray(self._owner_counts[0, -2])
 
     @cached_property
     def _owner_counts(self) -> IntArray:
-        shape = (2, self.satellite_count + 1, len(self.class_offsets) - 1)
+        shape = (2, self.satellite_count + 2, len(self.class_offsets) - 1)
         totals = np.bincount(self._groups, np.diff(self.bounds), np.prod(shape))
         return totals.astype(np.int64).reshape(shape)
 

@@ -161,7 +161,11 @@ def build_parts(
     receivers = positions.take(ledger.transfers.rows["target"], mode="clip")
     requests, request_counts = _group_rows(ledger.build_receipt_requests(), receivers, node_count)
     ranges, range_counts = list_kept_ranges(
-        committed.ownership, committed.retained, committed.has_archive, plan.get_delivered_epoch()
+        committed.ownership,
+        committed.retained,
+        committed.has_archive,
+        plan.get_delivered_epoch(),
+        committed.captures or None,
     )
     range_firsts = range_counts.cumsum() - range_counts
     owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]

@@ -20,11 +20,12 @@ from orbital_rebalancer.base.ranges import (
 )
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.ground import select_reported
 from orbital_rebalancer.records.log import Commit
 
-STATUS_COUNT = 5
-OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(STATUS_COUNT)
+STATUS_COUNT = 6
+OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED, CAPTURE_COUNT = range(STATUS_COUNT)
 """The third column of PlanParts.owned, modulo STATUS_COUNT.
 
 OWNED: all that the satellite owns of a class, which may be an empty range. It owns its initial
@@ -33,6 +34,7 @@ RECLAIMABLE: the tile is missing, so the satellite offers any copy that it holds
 RELEASED: the satellite deletes its copy. With an archive, a plan omits the copy instead.
     The quotient is the report epoch: the epoch of the owner's report on which the release rests.
 UNVERIFIED: the owner reads the tile, because a release of another copy rests on its report.
+CAPTURE_COUNT: the range holds no ids, but the numbers of the captures that the chain covers.
 """
 
 RELEASED_EPOCH = -1
@@ -114,7 +116,7 @@ def release_copies(
     is_releasable = ~is_undelivered & (retained[:, 3] > RELEASED_EPOCH)
     if not is_releasable.any():
         return retained
-    is_safe = select_reported(is_verified, ownership.owners)
+    is_safe = select_reported(is_verified, ownership.owners) & ~ownership.is_unowned
     unverified = _select_intervals(ownership, ownership.is_missing | ~is_safe)
     needed = np.concatenate((unverified, retained[is_undelivered, :2]))
     kept, released = _partition_rows(retained[is_releasable], needed)
@@ -152,7 +154,11 @@ def list_reclaimable(ownership: Ownership, retained: IntArray) -> list[tuple[int
 
 
 def list_kept_ranges(
-    ownership: Ownership, retained: IntArray, has_archive: bool, delivered_epoch: float = math.inf
+    ownership: Ownership,
+    retained: IntArray,
+    has_archive: bool,
+    delivered_epoch: float = math.inf,
+    captures: ReportedCaptures | None = None,
 ) -> tuple[IntArray, IntArray]:
     """Return the rows of PlanParts.owned, ordered by satellite, and each satellite's row count.
 
@@ -160,7 +166,7 @@ def list_kept_ranges(
     """
     ranges, range_counts = ownership.changed_ranges
     unreleased = select_unreleased(retained)
-    if len(unreleased if has_archive else retained) == 0 and not ownership.is_missing.any():
+    if not (len(unreleased if has_archive else retained) or ownership.is_missing.any() or captures):
         return ranges, range_counts
     missing = _split_by_owner(ownership, _select_intervals(ownership, ownership.is_missing))
     copies = np.array(list_reclaimable(ownership, retained), np.int64).reshape(-1, 3)
@@ -172,6 +178,9 @@ def list_kept_ranges(
     if not has_archive:
         tables[RELEASED] = retained[retained[:, 3] <= RELEASED_EPOCH]
         tables[UNVERIFIED] = _split_by_owner(ownership, retained[retained[:, 3] <= delivered_epoch])
+    if captures:
+        counts = captures.stop_numbers
+        tables[CAPTURE_COUNT] = np.column_stack((0 * counts, counts, np.arange(len(counts))))
     rows = np.concatenate(
         [np.insert(table[:, :3], 2, key, axis=1) for key, table in tables.items()]
     )

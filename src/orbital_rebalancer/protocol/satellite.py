@@ -14,6 +14,7 @@ from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
     clip_ranges,
+    count_tiles,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
@@ -30,6 +31,7 @@ from orbital_rebalancer.protocol.admission import (
     note_refusal,
     update_reservations,
 )
+from orbital_rebalancer.protocol.capture import Camera
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
@@ -67,6 +69,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, Part, forward_plan, read_first_part
 from orbital_rebalancer.protocol.retention import (
+    CAPTURE_COUNT,
     RECLAIMABLE,
     RELEASED,
     RETAINED,
@@ -80,6 +83,7 @@ from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
 from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_end
 from orbital_rebalancer.records.arrays import DISPATCH, HOP, LOOPBACK_CONTACT, HopKind
+from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.recipe import Recipe
@@ -127,6 +131,7 @@ class SatelliteConfig:
     """
     share_array: Callable[[str, list[ByteArray]], ByteArray] = _join_parts
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
+    camera: Camera | None = None
 
 
 @dataclass
@@ -150,6 +155,8 @@ class ListedTiles(NamedTuple):
     unverified: Ranges
     expected: Ranges
     """What the store should hold."""
+    capture_count: int
+    """The satellite's captures that the plan's chain covers."""
 
     @staticmethod
     def from_rows(rows: list[tuple[int, ...]], config: SatelliteConfig) -> "ListedTiles":
@@ -158,7 +165,9 @@ class ListedTiles(NamedTuple):
             select_ranges(rows, status) for status in (RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
         )
         expected = merge_ranges(owned + retained + reclaimable)
-        return ListedTiles(rows, owned, retained, reclaimable, released, unverified, expected)
+        count = count_tiles(select_ranges(rows, CAPTURE_COUNT))
+        ranges = owned, retained, reclaimable, released, unverified, expected
+        return ListedTiles(rows, *ranges, count)
 
 
 @dataclass(slots=True)
@@ -430,6 +439,7 @@ class SatelliteMachine:
             config.tile_bits,
             config.record_byte_count,
             config.max_tile_count,
+            self._tiles.owned if config.camera else [],  # The leader lacks the newest captures.
         )
         reservations = [] if tag.attempt else self._list_earlier_reservations() + new_reservations
         return TileRelay(scope, reservations, planned_hops, buffer)
@@ -467,7 +477,9 @@ class SatelliteMachine:
             drop_settled((yield GetTransferBuffer()), part.receipt_requests),
         )
         unsettled = [receipt[2:] for receipt in buffer.received]
-        yield from self._reconcile_store(plan, unsettled)
+        if config.camera and not tag.attempt:
+            yield from self._store_captures(config.camera, plan.time_s)
+        yield from self._reconcile_store(plan, unsettled + self._list_new_captures())
         tile_relay = _IDLE_TILE_RELAY
         if reservations or unsettled or (self._account and self._account.reservations):
             tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
@@ -531,6 +543,27 @@ class SatelliteMachine:
         energy, account = self._config.energy, self._account
         shutdown_s = find_shutdown_s(energy, account, self.tag, level_wh, interval_s, loads)
         yield ShutDown(shutdown_s, interval_s[1])
+
+    def _store_captures(self, camera: Camera, time_s: float) -> Effects[None]:
+        """Missing tiles keep their storage, since they may come back."""
+        assert self._account is not None, "the plan is debited"
+        first_number = max(self._account.capture_count, self._tiles.capture_count)
+        if first_number < (count := camera.count_due_captures(time_s)):
+            missing = subtract_ranges(self._tiles.owned, (yield GetHeldRanges()))
+            capacity = self._config.max_tile_count - count_tiles(missing)
+            if (yield from camera.store_tiles(first_number, self.tag.epoch, time_s, capacity)):
+                yield from self._save_account(replace(self._account, capture_count=count), time_s)
+
+    def _list_new_captures(self) -> Ranges:
+        """Return the ids of all captures that the plan's chain does not cover."""
+        camera = self._config.camera
+        return camera.list_tiles(self._tiles.capture_count) if camera else []
+
+    def _report_captures(self, held: Ranges, time_s: float) -> CaptureReport | None:
+        if (camera := self._config.camera) is None or self._account is None:
+            return None
+        stop_number = min(self._account.capture_count, camera.count_due_captures(time_s))
+        return camera.build_report(self._tiles.capture_count, stop_number, held, time_s)
 
     def _reconcile_store(self, plan: PlanMessage, unsettled: Ranges) -> Effects[None]:
         """Delete the copies that plan no longer lists, unless it is behind another fork's."""
@@ -656,6 +689,8 @@ class SatelliteMachine:
         receipts, tiles = list_receipts(buffer, execution.part.receipt_requests, pinned)
         reclaimable = execution.tiles.reclaimable
         reclaimed = intersect_ranges(reclaimable, pinned) if reclaimable else []
+        if captures := self._report_captures(held, execution.plan.time_s):
+            tiles = tiles + captures.tiles
         if tiles or reclaimed:
             yield Record(ReceiptIssued(satellite, result.epoch, merge_ranges(tiles + reclaimed)))
         previous, contribution = execution.previous_account, result.contribution
@@ -674,6 +709,7 @@ class SatelliteMachine:
             shortfall_wh=execution.shortfall_wh,
             lacks_replica=bool(lease and satellite in lease.takeovers_s and not self.has_replica),
             reclaimed=reclaimed,
+            captures=captures,
             rival=find_rival(self._account, execution.plan.header.start_s),
             unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
             slow_rates=select_reported_rates(satellite, factors) if factors else [],
@@ -689,7 +725,7 @@ class SatelliteMachine:
         listed = chain(
             execution.tiles.owned, execution.tiles.retained, (receipt[2:] for receipt in received)
         )
-        return subtract_ranges(held, merge_ranges(listed))
+        return subtract_ranges(held, merge_ranges(chain(listed, self._list_new_captures())))
 
     def _pin_tiles(self, execution: Execution) -> Effects[bool]:
         """Before a receipt: keep the plans of other forks from deleting the tiles."""

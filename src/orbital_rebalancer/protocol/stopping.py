@@ -22,6 +22,8 @@ Stop = tuple[FinishStatus, str]
 """The status and reason of a Finish entry."""
 
 CHANCE_ACCURACY_FACTOR = 1.5
+SETTLED_SHARE = 0.95
+"""Rounds count toward a plateau only once the reports cover this share of the captures."""
 _MISSING_COUNT = re.compile(r"\d+(?= missing tiles| tiles are not restored)")
 
 
@@ -278,6 +280,9 @@ class StoppingRule:
             return  # The plateau test is calibrated for synchronous rounds.
         if schedule.get_recipe().stage is not Stage.WHOLE:
             return  # A smaller stage that stalls is released. Only the whole model can plateau.
+        id_count = committed.ownership.class_offsets[-1]
+        if committed.captures and committed.captures.stop_numbers.sum() < SETTLED_SHARE * id_count:
+            return
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
         is_reached = schedule.eligible | bool(schedule.ground_round)
         is_reached[list(schedule.standbys)] = True

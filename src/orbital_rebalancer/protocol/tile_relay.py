@@ -31,6 +31,8 @@ class RelayScope(NamedTuple):
     tile_bits: float
     record_byte_count: int
     max_tile_count: float
+    reserved: Ranges = []  # noqa: RUF012
+    """Tiles that keep their storage even while they are missing."""
 
 
 class TileRelay:
@@ -90,7 +92,8 @@ class TileRelay:
             for key, (_, first, stop) in self.inbound.items()
             if key not in self._streams
         }:
-            self._inbox.allocate_storage((yield GetHeldRanges()), fragment_counts)
+            held = merge_ranges((yield GetHeldRanges()) + self.scope.reserved)
+            self._inbox.allocate_storage(held, fragment_counts)
         for (epoch, transfer, _), fragments in sorted(self._spool.items()):
             yield from self._forward_fragments((epoch, transfer), fragments)
         chunks = [

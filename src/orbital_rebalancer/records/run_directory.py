@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.records.captures import CaptureRecord
 
 
 class WorldRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,6 +26,7 @@ class WorldRecord(msgspec.Struct, frozen=True, kw_only=True):
     storage_bytes: FloatArray
     sunlight: RecordArray
     """SUNLIGHT rows."""
+    captures: CaptureRecord | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.compat.conversion.directory import needs_conversion
@@ -11,6 +12,7 @@ from orbital_rebalancer.compat.conversion.relocation import (
     read_run_scenario,
 )
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.capture import divide_by_shares
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.forecasts import load_forecast
@@ -52,12 +54,15 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
         raise InputError("a run of the policy free does not record the skewed label counts.")
     # apply_overrides would add the run's import_directories to sys.path.
     planner = msgspec.structs.replace(scenario.planner, policy=policy)
+    profile, counts = read_profile(directory), genesis.initial_counts
+    if profile.imaging:
+        counts = divide_by_shares(np.array(profile.imaging.counts[-1]), np.ones(counts.shape))
     forecast = load_forecast(
         msgspec.structs.replace(scenario, planner=planner),
         world,
-        genesis.initial_counts,
+        counts,
         genesis.class_names,
-        read_profile(directory),
+        profile,
     )
     return TimeToTarget(
         policy, "predicted", forecast.mission_time_s, *forecast.interval_s, forecast.reaches_target

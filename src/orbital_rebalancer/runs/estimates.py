@@ -52,6 +52,8 @@ REPLICA_STATE_COPY_COUNT = 5
 """On a leading satellite or a standby, which also transfers its state and never trims its heap."""
 TRIAL_SAMPLE_COUNT = 64
 
+MAX_CAPTURE_OVERHEAD_BYTES = 4096
+"""A captured tile may have a file of its own."""
 BASE_DISK_BYTES = 10 * 2**20
 STORED_STATE_COUNT = 3
 """Optimizer states on disk while a round commits."""
@@ -119,13 +121,15 @@ def forecast_workload(inputs: Inputs) -> Workload:
 def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     """Return the peak size of the run directory, with the initial tiles."""
     record_byte_count = inputs.dataset.spec.record_byte_count
+    tile_byte_count = MAX_CAPTURE_OVERHEAD_BYTES + record_byte_count
+    tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
     model_byte_count = 4 * inputs.trainer.parameter_count
     round_byte_count = inputs.world.satellite_count * RECORD_BYTES_PER_SATELLITE_ROUND
     recipes = _list_used_recipes(inputs, workload)
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
         BASE_DISK_BYTES
-        + int(inputs.label_counts.sum()) * REFERENCE_BYTES
+        + int(inputs.label_counts.sum()) * tile_byte_count
         + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
         + (workload.round_count + 2) * (model_byte_count + round_byte_count)
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)

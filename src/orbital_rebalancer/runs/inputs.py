@@ -47,6 +47,10 @@ from orbital_rebalancer.training.trainer import Trainer
 MAX_PLANNED_CLASS_COUNT = 300
 MAX_PLANNED_CELL_COUNT = 600 * MAX_PLANNED_CLASS_COUNT
 """Planning time grows with satellites x classes, so smaller fleets may have more classes."""
+CAPTURE_NOTICE = (
+    "The tiles are captured during the job, so a forecast knows none of their labels. It assumes "
+    "that all classes are equally common on every satellite."
+)
 
 
 @dataclass(frozen=True)
@@ -145,6 +149,7 @@ class Inputs:
             *self.trainer.notices,
             *list_initial_split_notices(self.scenario),
             *absent_class_notices,
+            *[CAPTURE_NOTICE] * (self.dataset.captures is not None),
             *list_prediction_notices(
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration
             ),

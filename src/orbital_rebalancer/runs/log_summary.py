@@ -165,6 +165,17 @@ class LogSummary:
             "logged_reserve_margin_wh": float((self.min_levels_wh - world.reserve_wh).min()),
         }
 
+    def _summarize_captures(self) -> dict[str, int]:
+        if not (self._world.captures and (known := self.final.captures)):
+            return {}
+        due_count = np.count_nonzero(self._world.captures.schedule.times_s <= self.final.time_s)
+        return {
+            "tile_count": int(known.label_counts.sum()),
+            "skipped_capture_count": known.skipped_count,
+            "missed_capture_count": known.missed_count,
+            "unreported_capture_count": int(due_count - known.stop_numbers.sum()),
+        }
+
     def build_summary(self) -> dict[str, Any]:
         """Return the keys of summary.json. Those that need the data set are None."""
         reader, model_state = self._reader, self.select_model_state()
@@ -192,6 +203,7 @@ class LogSummary:
             **dict.fromkeys(("test_accuracy", "min_class_recall", "test_recalls")),
             "satellite_count": satellite_count,
             "tile_count": int(reader.genesis.initial_counts.sum()),
+            **self._summarize_captures(),
             **self.account.summarize(self.final.ownership, missing.ownership),
             **self._summarize_margins(),
             "max_planning_wall_s": self.max_planning_wall_s,

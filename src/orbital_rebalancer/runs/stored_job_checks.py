@@ -50,7 +50,7 @@ def _cut_sunlight(world: WorldRecord, end_s: float) -> RecordArray:
 def _has_same_world(directory: RunDirectory, job: Job) -> bool:
     """Logged plans refer to contacts by row, so a new release must compute the same rows."""
     stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
-    names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight"}
+    names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight", "captures"}
     horizon_s = read_accepted_settings(directory)["training.horizon_s"]
     end_s = min(horizon_s, job.scenario.training.horizon_s, stored.sunlight["end_s"].max(initial=0))
     if not _are_close(_cut_sunlight(stored, end_s), _cut_sunlight(current, end_s)):

@@ -10,6 +10,7 @@ from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.runtime.camera_file import add_camera_fault
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
 from orbital_rebalancer.runtime.disk_injector import (
     FINAL_COPY_KEY,
@@ -98,6 +99,9 @@ class StoreInjector:
         )
         for event in boundary.begun:
             self._history.write(event)
+        for satellite, fault in self._host.job.list_camera_faults(boundary.begun):
+            if satellite in self._host.satellites:
+                add_camera_fault(self._host.directory, satellite, fault)
         fired_copies = [(key, satellite) for key, _, satellite in boundary.fired]
         for snapshot in boundary.snapshots:
             self._disks.copy_store(*snapshot, None if snapshot in fired_copies else FINAL_COPY_KEY)

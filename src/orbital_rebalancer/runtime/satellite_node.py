@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import cast
 
 import numpy as np
@@ -20,6 +21,7 @@ from orbital_rebalancer.records.history import (
     FileDamaged,
     UnscheduledFault,
 )
+from orbital_rebalancer.runtime.camera_file import read_camera_faults
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.host import Host
@@ -54,8 +56,9 @@ class SatelliteNode:
         self._store.restore_account(self._gauge.read_account_copy())
         # The copy would undo a scheduled fault that replaces the journal by an older one.
         self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
+        read_faults = partial(read_camera_faults, host.directory, satellite)
         config = replace(
-            job.build_satellite_config(satellite, read_contact),
+            job.build_satellite_config(satellite, read_contact, read_faults),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
         )
         state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))

@@ -100,6 +100,7 @@ class InProcessCluster(InProcessLoop):
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._collector = FaultCollector(job.world.node_names)
         self._killed: set[int] = set()
+        self._camera_faults: list[tuple[int, Fault]] = []
         self._flips = FlipSchedule(job.faults)
         self._volatile_states: dict[int, VolatileState] = {}
         self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
@@ -116,7 +117,9 @@ class InProcessCluster(InProcessLoop):
         store = job.build_tile_store(self.disks[satellite], satellite, self.record_event)
         store.recover(job.initial_ranges[satellite], must_verify=True)
         config = job.build_satellite_config(
-            satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
+            satellite,
+            lambda index: job.world.contacts.rows[index : index + 1].tobytes(),
+            lambda: (fault for target, fault in self._camera_faults if target == satellite),
         )
         state = recover_saved_state(store, self._volatile_states.get(satellite))
         machine = build_satellite_machine(config, state.account)
@@ -175,6 +178,7 @@ class InProcessCluster(InProcessLoop):
         )
         self.events += [EpochStarted(term, epoch), *boundary.begun]
         self._collector.add_events("", boundary.begun)
+        self._camera_faults += self.job.list_camera_faults(boundary.begun)
         for key, satellite in boundary.snapshots:
             self._old_copies.setdefault((key, satellite), self.disks[satellite].copy_files())
         for key, fault, satellite in boundary.fired:

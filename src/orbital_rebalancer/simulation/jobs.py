@@ -9,9 +9,10 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.datasets.capture import build_imaging_plan, hide_labels
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
+from orbital_rebalancer.datasets.placement import place_tiles
 from orbital_rebalancer.datasets.provisioning import InitialSegments
-from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.planner import Planner
@@ -184,9 +185,9 @@ def build_small_job(index: int) -> Job:
 def build_custom_job(overrides: dict[str, Any]) -> Job:
     """Return the job of 6 satellites, with overrides by dotted scenario key."""
     scenario = load_scenario(overrides=_COMMON | overrides)
-    world, dataset = build_world(scenario), load_dataset(scenario)
-    class_names = dataset.spec.class_names
-    counts = build_label_counts(scenario, class_names, world)
+    world = build_world(scenario)
+    dataset, counts = place_tiles(scenario, load_dataset(scenario), world)
+    counts = counts * (dataset.captures is None)
     trainer = build_trainer(scenario, dataset.spec)
     planner = build_planner(scenario, world, dataset, counts, trainer)
     job_id = f"simulation-{scenario.seed}"
@@ -197,6 +198,9 @@ def build_planner(
     scenario: Scenario, world: World, dataset: Dataset, counts: IntArray, trainer: Trainer
 ) -> Planner:
     profile = JobProfile(trainer.model.layout)
+    if captures := dataset.captures:
+        profile = msgspec.structs.replace(profile, imaging=build_imaging_plan(captures))
+        counts = hide_labels(captures.label_counts)
     return Planner(scenario, world, counts, dataset.spec.class_names, profile)
 
 

@@ -36,7 +36,9 @@ class OrbitRecoveryMonitor:
         missing = list_intervals(ownership, ownership.is_missing)
         pending = [f"satellite {node} is silent" for node in np.flatnonzero(committed.silent)]
         for node in self._satellites:
-            owned = list_intervals(ownership, ownership.owners == node.endpoint)
+            owned = list_intervals(
+                ownership, (ownership.owners == node.endpoint) | ownership.is_unowned
+            )
             if surplus := subtract_ranges(node.held_ranges, owned):
                 pending.append(f"satellite {node.endpoint} has surplus copies {surplus}")
             if found := intersect_ranges(node.held_ranges, missing):

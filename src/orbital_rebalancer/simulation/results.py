@@ -7,12 +7,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from orbital_rebalancer.base.ranges import count_tiles
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, BudgetSimulation
+from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS, CaptureSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
 from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits
@@ -55,6 +57,8 @@ def list_check_failures(check: CheckResult) -> list[str]:
 
 
 def _build_simulation(seed: int) -> Simulation:
+    if seed in CAPTURE_SEEDS:
+        return CaptureSimulation(seed)
     if seed >= FIRST_WORLD_SEED:
         return WorldSimulation(seed)
     if seed >= FIRST_STRICT_SEED:
@@ -116,6 +120,8 @@ def _count_coverage(simulation: Simulation) -> Counter[str]:
         elif isinstance(record, Commit):
             if record.get_round() is not None:
                 coverage[f"rounds.{schedule.get_recipe().algorithm}"] += 1
+            for report in record.captures or ():
+                coverage["captured_tiles"] += count_tiles(report.tiles)
             sizes = record.handoffs["stop"] - record.handoffs["first"]
             is_restored = np.isin(record.get_handoff_ids(), restoration_ids)
             coverage.update(

@@ -15,6 +15,7 @@ from orbital_rebalancer.records.arrays import (
     RECEIPT_REQUEST,
     HopKind,
 )
+from orbital_rebalancer.records.captures import RANGES_PER_CLASS
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.training.cost import RoundCost
 
@@ -57,6 +58,7 @@ def bound_control_bits(
     byte_counts = byte_counts + DISPATCH.itemsize * dispatch_counts
     byte_counts += RECEIPT_REQUEST.itemsize * open_counts
     row_counts = REPORTED_RANGE_COUNT + MAX_RECEIPT_COUNT * (received_counts + open_counts)
+    row_counts += (RANGES_PER_CLASS * class_count + 1) * (snapshot.captures is not None)
     report_bits = 8.0 * (80 + class_count // 8 + 5 * hop_counts + REPORT_ROW_BYTES * row_counts)
     return 8.0 * byte_counts + HOP_BITS * hop_counts, report_bits
 
