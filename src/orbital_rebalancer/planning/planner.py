@@ -11,7 +11,15 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.capture import ImagingPlan
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
+from orbital_rebalancer.planning.capture import (
+    build_expected_start,
+    expect_captures,
+    find_review_time,
+    has_unreported_captures,
+    schedule_poll,
+)
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
 from orbital_rebalancer.planning.leadership import (
     build_idle_schedule,
@@ -151,6 +159,8 @@ class Planner:
 
     def build_initial_snapshot(self) -> PlannerInput:
         """Return the state before the first epoch."""
+        if self.profile.imaging:
+            return build_expected_start(self, self.profile.imaging)
         return build_initial_snapshot(self.world, self.initial_counts)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
@@ -176,9 +186,29 @@ class Planner:
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
+        if self.profile.imaging:
+            return self._schedule_capture_epoch(self.profile.imaging, snapshot)
         state = self.start_epoch(snapshot)
         review_decision(self, snapshot, state)
         return self.execute_decision(replace(snapshot, planner_state=state.to_bytes()))
+
+    def _schedule_capture_epoch(self, imaging: ImagingPlan, snapshot: PlannerInput) -> Schedule:
+        """Decide on the expected tiles, and schedule the reported ones. See capture.py."""
+        if poll := schedule_poll(self, imaging, snapshot):
+            return poll
+        expected, profile = expect_captures(self, snapshot, snapshot.time_s), self.profile
+        assert snapshot.captures and expected.captures
+        if regions := profile.regions:
+            counts = expected.captures.label_counts
+            profile = replace(profile, regions=regions.replace_counts(counts))
+        labels = snapshot.captures.label_counts, self.class_names
+        planner = Planner(self.scenario, self.world, *labels, profile)
+        state = planner.start_epoch(snapshot)
+        if (search_s := state.decision.search_s) is not None:
+            expiry_s = min(state.decision.expiry_s, find_review_time(imaging, search_s))
+            state.decision = replace(state.decision, expiry_s=expiry_s)
+        review_decision(planner, expected, state)
+        return planner.execute_decision(replace(snapshot, planner_state=state.to_bytes()))
 
     def start_epoch(self, snapshot: PlannerInput) -> PlannerState:
         """Return the state at snapshot. Raise InfeasibleError if no round can ever commit."""
@@ -285,7 +315,8 @@ class Planner:
                 )
         elif len(packed.transfers) == 0 and len(draft.hops) == len(draft.forest.hops):
             targets = snapshot.open_transfers.rows["target"]
-            if not (awaits_release or np.isin(targets, draft.forest.members).any()):
+            is_poll = has_unreported_captures(self, snapshot, draft.forest.members)
+            if not (is_poll or awaits_release or np.isin(targets, draft.forest.members).any()):
                 draft = draft._replace(hops=draft.hops[:0])  # No probe or receipt needs a plan.
         elif not state.is_training and len(packed.transfers):
             state.busy_until_s = draft.forest.deadline_s
