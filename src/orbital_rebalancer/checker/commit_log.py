@@ -189,7 +189,7 @@ class LogReplay:
                 (hops["target"], node_count),
                 (hops["transfer"][hops["kind"] == HopKind.TILES], len(transfers)),
                 (transfers["source"], node_count),
-                (transfers["target"], satellite_count),
+                (transfers["target"], node_count),
                 (record.shipments["transfer"], len(transfers)),
                 (record.schedule.training["satellite"], satellite_count),
             ]
@@ -204,7 +204,9 @@ class LogReplay:
                 transfer_count = len(logged.plan.schedule.transfers) if logged else 0
                 columns.append((handoffs["transfer"][epochs == epoch], transfer_count))
             if outcome := record.get_round():
-                columns.append((outcome.contributions["satellite"], satellite_count))
+                is_ground_round = bool(self.epochs[record.epoch - 1].plans[0].schedule.ground_round)
+                trainers = outcome.contributions["satellite"]
+                columns.append((trainers, satellite_count + is_ground_round))
             attempts, refusers, _ = np.reshape(record.refusals, (-1, 3)).T
             columns.append((attempts, len(self.epochs[record.epoch - 1].plans)))
             columns.append((refusers, satellite_count))

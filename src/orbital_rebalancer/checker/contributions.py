@@ -46,7 +46,7 @@ def check_contributions(
     order = trainings["epoch"].argsort(kind="stable")
     bounds = trainings["epoch"][order].searchsorted(epochs[0].number + np.arange(len(epochs) + 1))
     for epoch, (first, stop) in zip(epochs, pairwise(bounds), strict=True):
-        if epoch.round is not None:
+        if epoch.round is not None and not epoch.plans[0].schedule.ground_round:
             rows = trainings.take(order[first:stop])
             keys = rows[["satellite", "sample_count", "checksum"]].tolist()
             samples = dict(zip(keys, rows["index"].tolist(), strict=True))

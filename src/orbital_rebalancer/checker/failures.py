@@ -153,6 +153,7 @@ class FailureCheck:
         for epoch in np.unique(epochs).tolist():
             targets = self._log.plans[epoch, 0].plan.schedule.transfers["target"]
             reporters.update(targets[commit.handoffs["transfer"][epochs == epoch]].tolist())
+        reporters = {node for node in reporters if node < self._log.satellite_count}
         for satellite in sorted(reporters.difference(has_responded.nonzero()[0].tolist())):
             self._findings.add_violation(
                 "unreported-knowledge",

@@ -99,7 +99,8 @@ class Ownership:
     def __init__(self, log: LogReplay, findings: Findings) -> None:
         self.initial_ranges = list_initial_ranges(log.genesis.initial_counts)
         self.tree = EpochTree(log.epochs)
-        self.tiles = [OwnedTiles(ranges, self.tree) for ranges in self.initial_ranges]
+        self.tiles = [OwnedTiles(ranges, self.tree) for ranges in (*self.initial_ranges, [])]
+        """Of each satellite, and then of the ground."""
         self.handoffs: list[Handoff] = []
         self._log = log
         self._shipments: dict[int, dict[int, Ranges]] = {}
@@ -133,7 +134,8 @@ class Ownership:
         tiles = self.tiles[owner]
         for number in epochs:
             commit = self._log.epochs[number - 1].commit
-            if commit and commit.reported[owner] and self.tree.is_ancestor(handoff_epoch, number):
+            has_report = commit and (owner == len(commit.reported) or commit.reported[owner])
+            if commit and has_report and self.tree.is_ancestor(handoff_epoch, number):
                 owned = tiles.seek_commit(self.tree.parents[number]).find_present(ranges)
                 intact = TileSet(tiles.missing.find_absent(owned))
                 lost = commit.lost[commit.lost["satellite"] == owner]
@@ -237,7 +239,8 @@ class Ownership:
                 continue
             transfers = self._log.plans[plan_epoch, 0].plan.schedule.transfers
             source, target, *_ = transfers.item(transfer)
-            owner = source if source < len(self.tiles) else target
+            target = min(target, self._log.satellite_count)
+            owner = source if source < self._log.satellite_count else target
             if source != owner and not self._log.genesis.has_archive:
                 message = f"epoch {epoch}: station {source} restores {format_tiles(ranges)}"
                 report("restored-without-archive", f"{message}, but ground.archive is false")

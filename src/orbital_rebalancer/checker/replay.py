@@ -31,6 +31,7 @@ from orbital_rebalancer.checker.energy import (
 )
 from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.ground import GroundCheck
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.inventory import Inventory
 from orbital_rebalancer.checker.leadership import check_leadership
@@ -140,7 +141,11 @@ class Replay:
         check_batch = partial(
             self._check_satellites, verified, {item.satellite: item for item in inventories}
         )
+        ground = GroundCheck(self._scenario, log, self._ownership, history, findings)
+        self._trained_epochs |= ground.trained_epochs
         with start_map(check_batch, batches, max_worker_count) as results:
+            ground.check_rounds()
+            stores = verified.stores | {log.satellite_count: ground.verify_files()}
             self._check_log(terms)
             budget.check_charges()
             for batch_findings, summary in results:
@@ -150,7 +155,7 @@ class Replay:
         if log.genesis.has_archive and not self._scenario.ground.archive:
             message = "the Genesis entry has an archive, but ground.archive is false"
             findings.add_violation("restored-without-archive", message)
-        check_checksum_sums(log, history, verified.stores, findings)
+        check_checksum_sums(log, history, stores, findings)
         if (budget_wh := self._scenario.training.energy_budget_wh) is not None:
             budget.check_total(total.debited_wh, budget_wh)
         return total

@@ -81,7 +81,7 @@ class RouteCheck:
         is_delivered = self._find_delivered(is_carried)
         is_possible = None
         for epoch in traffic.epochs:
-            if epoch.round is None:
+            if epoch.round is None or epoch.plans[0].schedule.ground_round:
                 continue
             attempts = traffic.find_attempts(epoch.number)
             satellites = epoch.round.contributions["satellite"]

@@ -67,6 +67,17 @@ def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, in
     return tile_count, tile_hop_count, restored_count
 
 
+def _count_ground_tiles(log: LogReplay) -> int:
+    count = 0
+    for state in log.head.list_ancestors():
+        if isinstance(commit := state.record, Commit) and commit.ground_files:
+            rows = zip(commit.get_handoff_ids().tolist(), commit.handoffs.tolist(), strict=True)
+            for transfer_id, (row, first, stop) in rows:
+                transfers = log.plans[transfer_id >> ROW_BITS, 0].plan.schedule.transfers
+                count += (stop - first) * int(transfers["target"][row] >= log.satellite_count)
+    return count
+
+
 def _count_tile_hops(log: LogReplay, states: list[ChainState]) -> float:
     """Return the hops of the moved tiles, with the route of each fragment."""
     lengths, total = RouteLengths(), 0.0
@@ -97,7 +108,7 @@ def _bound_fault_counts(
         epoch = log.epochs[commit.epoch - 1]
         plans, outcome = epoch.plans, epoch.round if epoch.commit is commit else None
         trainers = plans[0].schedule.training["satellite"]
-        if outcome:
+        if outcome and not plans[0].schedule.ground_round:
             is_expected, is_absent = suspects.copy(), np.ones(log.satellite_count, bool)
             has_tiles = (
                 (initial_counts > 0) | ((owned_counts > 0) & ~has_lost) | counts_only_suspects
@@ -108,7 +119,7 @@ def _bound_fault_counts(
             min_missed_count += int((is_expected & has_tiles & is_absent).sum())
             # The summary also counts a satellite for as long as it has lost all of its tiles.
             max_missed_count += int(((is_expected | has_lost) & is_absent).sum())
-        failed_count += outcome is None and len(trainers) > 0
+        failed_count += outcome is None and plans[0].schedule.has_round
         silenced_count += int((commit.silent & ~silent).sum())
         amendment_count += state.attempt  # a standby may commit without its leader's amendment
         suspects, silent = commit.get_suspects(), commit.silent
@@ -119,7 +130,7 @@ def _bound_fault_counts(
             source, target, *_ = log.plans[opening_epoch, 0].plan.schedule.transfers.item(row)
             if source < log.satellite_count:
                 owned_counts[source] -= size
-                owned_counts[target] += size
+                owned_counts[target : target + 1] += size  # The ground has no element.
     return {
         "missed_update_count": (min_missed_count, max_missed_count),
         "failed_round_count": (failed_count, failed_count),
@@ -377,6 +388,8 @@ def check_summary(
         if (outcome := summary.get("outcome")) != finish.status:
             message = f"summary.json has outcome = {outcome}, but the log gives {finish.status}"
             findings.add_violation("summary-mismatch", message)
+    if (ground_count := _count_ground_tiles(log)) or "ground_tile_count" in summary:
+        expected["ground_tile_count"] = ground_count
     if log.first_lease:
         leaders = [state.leader for state in states if isinstance(state.record, Succession)]
         expected["leader_change_count"] = sum(old != new for old, new in pairwise(leaders))

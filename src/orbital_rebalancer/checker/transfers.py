@@ -87,7 +87,8 @@ class TransferCheck:
         is_first, is_last = np.diff(spans, prepend=-1) != 0, np.diff(spans, append=-1) != 0
         sources = np.where(is_first, transfers["source"], np.roll(hops["target"], 1))
         is_broken = np.minimum(hops["source"], ground) != np.minimum(sources, ground)
-        is_broken |= is_unopened | (is_last & (hops["target"] != transfers["target"]))
+        is_elsewhere = np.minimum(hops["target"], ground) != np.minimum(transfers["target"], ground)
+        is_broken |= is_unopened | (is_last & is_elsewhere)
         report("broken-route", self._indices[is_broken], "does not continue its route")
         is_wrong = ~np.isclose(hops["bits"], self._sizes * tile_bits / FRAGMENT_COUNT, 1e-9, 0)
         report("wrong-nominal-size", self._indices[is_wrong], "has another size than its span")
@@ -194,11 +195,12 @@ def check_handoffs(
 
     @lru_cache(1)
     def find_report_times(epoch: int) -> FloatArray:
-        """Return, per node, the start of its last REDUCE hop."""
+        """Return, per satellite, the start of its last REDUCE hop, and the ground's deadline."""
         times_s = np.zeros(len(log.genesis.node_names))
         for plan in log.epochs[epoch - 1].plans:
             reports = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.REDUCE]
             np.maximum.at(times_s, reports["source"], reports["start_s"])
+        times_s[log.satellite_count] = log.epochs[epoch - 1].plans[0].schedule.deadline_s
         return times_s
 
     def has_gap(plan_index: int, row: int) -> bool:
@@ -215,7 +217,8 @@ def check_handoffs(
         required = [(handoff.first * FRAGMENT_COUNT, handoff.stop * FRAGMENT_COUNT)]
         delivered, arrived, rows = TileSet(), TileSet(), deliveries.take(order[start:end]).tolist()
         for _, plan_index, _, first, low, high, first_arrival_s, pace_s in rows:
-            if first == 0 or admissions[plan_index, handoff.target] == Admission.ALL:
+            is_ground = handoff.target == log.satellite_count
+            if first == 0 or is_ground or admissions[plan_index, handoff.target] == Admission.ALL:
                 wait_s = find_report_times(handoff.epoch)[handoff.target] - first_arrival_s
                 delivered.add([(first + low, first + high)])
                 arrived.add([(first + low, first + min(high, int(np.ceil(wait_s / pace_s))))])

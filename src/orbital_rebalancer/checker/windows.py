@@ -76,7 +76,8 @@ class WindowCheck:
         self._repeats = RepeatCheck(log, history, findings)
         self._receivers: dict[int, set[int]] = defaultdict(set)
         for handoff in handoffs:
-            self._receivers[handoff.plan_epoch].add(handoff.target)
+            if handoff.target < log.satellite_count:
+                self._receivers[handoff.plan_epoch].add(handoff.target)
         self._commits: dict[int, list[tuple[Commit, int]]] = defaultdict(list)
         for commit, plan_count in log.list_closed_plan_counts():
             self._commits[commit.epoch].append((commit, plan_count))

@@ -92,6 +92,8 @@ class RunData:
     """Tiles held, as [satellite, class]."""
     final_counts: IntArray
     """After the last commit, without the missing tiles."""
+    ground_counts: IntArray
+    """The ground's tiles by class, after the last commit."""
     tiles: TileFlows
     """Including the epochs after the result."""
     missing_counts: IntArray
@@ -164,6 +166,7 @@ def read_run(directory: RunDirectory) -> RunData:
         parcel_hops=link_series.parcel_hops,
         initial_counts=genesis.initial_counts,
         final_counts=ownership.counts[0],
+        ground_counts=ownership.ground_counts,
         tiles=tiles,
         missing_counts=ownership.counts[1].sum(axis=1),
         later_lost_tile_counts=tiles.lost_tile_count - sum(row.lost_tile_counts for row in epochs),
@@ -205,7 +208,7 @@ def _summarize_epoch(
     initial_counts: IntArray,
 ) -> EpochData:
     """epoch is the last one that account has taken."""
-    commit, row = epoch.commit, account.epochs[-1]
+    commit, schedule, row = epoch.commit, epoch.plans[0].schedule, account.epochs[-1]
     levels_wh, min_levels_wh = batteries.compute_levels(commit)
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
     times_s = np.stack([links.tiles_s, links.models_s])
@@ -213,7 +216,7 @@ def _summarize_epoch(
         number=row.epoch,
         start_s=row.start_s,
         end_s=row.mission_time_s,
-        leader=epoch.plans[0].schedule.leader,
+        leader=schedule.leader,
         recovery_s=account.epoch_periods[-1].parts.recovery_s,
         has_failed=row.has_failed,
         failed_energy_wh=compute_failed_energy(epoch),
@@ -223,7 +226,7 @@ def _summarize_epoch(
         silent=commit.silent.copy(),
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         is_missed=find_missed_updates(epoch, initial_counts),
-        trainer_count=len(epoch.plans[0].schedule.training),
+        trainer_count=len(schedule.training) + bool(schedule.ground_round),
         contributor_count=row.contributor_count,
         lost_tile_counts=compute_tile_flows(epoch).lost_tile_count,
         moved_tile_count=epoch.committed.moved_tile_count,

@@ -134,12 +134,17 @@ def describe_moves(run: RunData) -> Finding:
         return Finding("Moved", "No tiles.", UNMOVED_DETAILS.get(summary["policy"], ""))
     reason = " The table move-reasons lists what the planner requested." * bool(run.move_reasons)
     receiver_count = int((run.tiles.received_tile_count > 0).sum())
+    receivers = (
+        "the ground"
+        if summary.get("ground_tile_count")
+        else format_count(receiver_count, "satellite")
+    )
     size = format_bytes(tile_count * run.scenario.data.tile_bytes)
     return Finding(
         "Moved",
         f"{format_count(tile_count, 'tile')} ({size}),",
         f"{format_share(tile_count, summary['tile_count'])} of all tiles, to "
-        f"{format_count(receiver_count, 'satellite')}. Counting every hop, "
+        f"{receivers}. Counting every hop, "
         f"they put {format_bytes(summary['moved_bits'] / 8)} on the links and took "
         f"{format_number(energy_wh)} Wh, {format_share(energy_wh, summary['energy_wh'])} of the "
         f"job's energy.{reason}",

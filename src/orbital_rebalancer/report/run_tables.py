@@ -15,6 +15,7 @@ from orbital_rebalancer.runs.account.energy_account import EnergyParts
 from orbital_rebalancer.runs.account.tile_account import TileFlows
 from orbital_rebalancer.runs.account.time_account import Phases
 
+GROUND_NAME = "ground"
 ENERGY_USES = {
     "round_energy_wh": "training, models, plans and reports",
     "failed_energy_wh": "the same in rounds that failed",
@@ -47,22 +48,28 @@ def build_region_tables(run: RunData) -> list[ReportTable]:
 
 def build_label_table(run: RunData) -> ReportTable:
     counts = np.stack([run.initial_counts, run.final_counts], axis=-1).tolist()
+    owners = list(zip(run.node_names, counts, strict=False))
+    if run.ground_counts.any():
+        owners.append((GROUND_NAME, [(0, count) for count in run.ground_counts.tolist()]))
     return build_table(
         "label-mix",
         ("satellite", "class_name", "initial_tile_count", "final_tile_count"),
         (
             (satellite, class_name, *pair)
-            for satellite, pairs in zip(run.node_names, counts, strict=False)
+            for satellite, pairs in owners
             for class_name, pair in zip(run.class_names, pairs, strict=True)
         ),
     )
 
 
 def build_tile_table(run: RunData) -> ReportTable:
-    """Return each satellite's account of its tiles."""
+    """Return each satellite's account of its tiles, and the ground's if it owns any."""
     columns = run.initial_counts.sum(1), *run.tiles, run.missing_counts, run.final_counts.sum(1)
     names = "initial_tile_count", *TileFlows._fields, "missing_tile_count", "final_tile_count"
-    rows = zip(run.node_names, *(column.tolist() for column in columns), strict=False)
+    rows = list(zip(run.node_names, *(column.tolist() for column in columns), strict=False))
+    if count := int(run.ground_counts.sum()):
+        values = {"received_tile_count": count, "final_tile_count": count}
+        rows.append((GROUND_NAME, *(values.get(name, 0) for name in names)))
     return build_table("tiles", ("satellite", *names), rows)
 
 

@@ -17,6 +17,7 @@ from orbital_rebalancer.jobs.store import FileStore
 from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import (
@@ -68,9 +69,15 @@ def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
         dataset=dataset,
         initial_counts=planner.initial_counts,
         trainer=trainer,
-        planner=planner,
+        planner=_add_ground_site(planner) if scenario.ground.tiles_per_s else planner,
         faults=inputs.faults,
     )
+
+
+def _add_ground_site(planner: EpochPlanner) -> EpochPlanner:
+    from orbital_rebalancer.planning.ground.choice import add_ground_site  # imports the forecasts
+
+    return add_ground_site(planner)
 
 
 def load_profile(inputs: Inputs, directory: RunDirectory) -> JobProfile:

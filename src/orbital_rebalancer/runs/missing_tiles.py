@@ -45,7 +45,8 @@ def count_missing_tiles(final: CommittedState, facts: LoggedFacts) -> MissingTil
     unverified_count = int(ownership.counts[0][is_unverified].sum())
     expected: list[Ranges] = [[] for _ in range(ownership.satellite_count)]
     rows = np.column_stack((ownership.owners, ownership.bounds[:-1], ownership.bounds[1:]))
-    for owner, first, stop in rows[~ownership.is_missing & ~ownership.is_unowned].tolist():
+    is_in_orbit = ~ownership.is_unowned & (ownership.owners < ownership.satellite_count)
+    for owner, first, stop in rows[~ownership.is_missing & is_in_orbit].tolist():
         expected[owner].append((first, stop))
     unreported = np.array(
         [

@@ -484,7 +484,7 @@ class PlannerSettings(Section, frozen=True):
         str,
         describe_key(
             "planned, none, full, full-first, fraction:F, floor:N, nearest-balanced, free, "
-            "table:FILE or package.module:name."
+            "downlink, table:FILE or package.module:name."
         ),
     ] = "planned"
     planning_s: Annotated[

@@ -22,7 +22,7 @@ from orbital_rebalancer.scenario.keys import (
 from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_value_paths
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario, TrainingSettings
 
-PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
+PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free", "downlink")
 BUILTIN_ALGORITHMS = (
     "fedavg", "fedavgm", "fedprox", "fedadam", "scaffold", "fedbuff",
     "kfac", "shampoo", "soap", "local_soap", "local_kfac", "local_muon",
@@ -118,6 +118,11 @@ def validate_scenario(scenario: Scenario) -> None:
             "that its paths are relative to."
         )
     _validate_policy(scenario.planner.policy)
+    if scenario.planner.policy == "downlink" and scenario.ground.tiles_per_s is None:
+        raise InputError(
+            'planner.policy = "downlink" trains on the ground: set ground.tiles_per_s to the '
+            "number of samples that the ground trains on in a second."
+        )
     _validate_algorithm(scenario.training)
     if scenario.training.is_asynchronous:
         _validate_fedbuff(values)
@@ -148,6 +153,7 @@ def _validate_fedbuff(values: dict[str, Any]) -> None:
         ("training.aggregator", "orbit", "the ground leads FedBuff"),
         ("training.whitening", True, "it replaces the weights that satellites already train"),
         ("training.grow_kernels", True, "all updates in the buffer must be of one model"),
+        ("planner.policy", "downlink", "no satellite trains under that policy"),
         ("planner.policy", "full-first", "FedBuff trains from the start; use the policy full"),
         ("planner.policy", "downlink", "that policy trains only on the ground"),
     ):

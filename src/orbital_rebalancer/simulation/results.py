@@ -17,6 +17,7 @@ from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, Bu
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS, CaptureSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
+from orbital_rebalancer.simulation.ground_simulator import GROUND_SEEDS, GroundSimulation
 from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
@@ -59,6 +60,8 @@ def list_check_failures(check: CheckResult) -> list[str]:
 def _build_simulation(seed: int) -> Simulation:
     if seed in CAPTURE_SEEDS:
         return CaptureSimulation(seed)
+    if seed in GROUND_SEEDS:
+        return GroundSimulation(seed)
     if seed >= FIRST_WORLD_SEED:
         return WorldSimulation(seed)
     if seed >= FIRST_STRICT_SEED:

@@ -4,6 +4,7 @@ import math
 import time
 from contextlib import suppress
 from functools import cached_property
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -24,10 +25,19 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
 POLICY = "downlink"
+_Planner = TypeVar("_Planner")
 
 
 def may_train_on_ground(scenario: Scenario) -> bool:
-    return bool(scenario.ground.tiles_per_s) and scenario.planner.policy in ("planned", POLICY)
+    is_allowed = bool(scenario.ground.tiles_per_s) and not scenario.training.is_asynchronous
+    return is_allowed and scenario.planner.policy in ("planned", POLICY)
+
+
+def add_ground_site(planner: _Planner) -> "_Planner | SitePlanner":
+    """Return the planner of the job: planner itself, unless the ground may train."""
+    if isinstance(planner, Planner) and may_train_on_ground(planner.scenario):
+        return SitePlanner(planner)
+    return planner
 
 
 class SitePlanner:
@@ -36,8 +46,7 @@ class SitePlanner:
     def __init__(self, planner: Planner) -> None:
         self._planner = planner
         self._ground = GroundPlanner(planner.scenario, planner.world, planner.profile)
-        search_s = planner.strategy.charge_planning(False)
-        self.rollout = GroundRollout(self._ground, planner.initial_counts, search_s)
+        self.rollout = GroundRollout(self._ground, planner)
 
     @cached_property
     def prefers_ground(self) -> bool:

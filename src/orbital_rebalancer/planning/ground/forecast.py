@@ -3,24 +3,29 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.planning.capture import expect_captures
 from orbital_rebalancer.planning.forecast import MIN_INTERVAL_RATIO, Forecast, Phase
 from orbital_rebalancer.planning.ground.planner import GroundPlanner
 from orbital_rebalancer.planning.lease_energy import LeaseEnergy
 from orbital_rebalancer.planning.move_details import describe_transfers
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
+from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 
 MAX_EPOCH_COUNT = 600
 """After these epochs, tiles and samples are assumed to go on at their mean rates."""
 MAX_TIME_RATIO = 1e6
+REFERENCE_SAMPLE_COUNT = 200
 JITTER_TILE_RATIO = 1.0
 """With color jitter, a tile is worth this many of the predictor's."""
 
@@ -28,11 +33,17 @@ JITTER_TILE_RATIO = 1.0
 class GroundRollout:
     """The schedules of a run without faults, up to the predicted target."""
 
-    def __init__(self, planner: GroundPlanner, initial_counts: IntArray, search_s: float) -> None:
-        self._planner, self._search_s, self._tile_counts = planner, search_s, initial_counts.sum(0)
+    def __init__(self, planner: GroundPlanner, orbit: Planner) -> None:
+        self._planner, self._orbit = planner, orbit
+        self._search_s, counts = orbit.strategy.charge_planning(False), orbit.initial_counts
+        self._tile_counts = counts.sum(0)
+        self.snapshot = build_initial_snapshot(planner.world, counts)
+        if imaging := planner.profile.imaging:
+            self._tile_counts = np.full(counts.shape[1], sum(imaging.counts[-1]) // counts.shape[1])
+            captures = ReportedCaptures(0 * counts.sum(1), 0 * counts)
+            self.snapshot = replace(self.snapshot, held_counts=0 * counts, captures=captures)
         self.recipe = planner.rounds.get_final_recipe()
         self._predictor = build_predictor(planner.scenario, planner.profile, self.recipe)
-        self.snapshot = build_initial_snapshot(planner.world, initial_counts)
         self._schedules: list[Schedule] = []
         self._sample_count = 0
         self._error: InfeasibleError | None = None
@@ -44,7 +55,7 @@ class GroundRollout:
         held_counts: FloatArray = np.minimum(
             self._limit_ratio(time_ratio) * counts, self._tile_counts
         )
-        total = min(self._planner.rounds.choose_sample_count(0), held_counts.sum())
+        total = min(REFERENCE_SAMPLE_COUNT, held_counts.sum())
         held_counts *= JITTER_TILE_RATIO
         round_count = predict_held_rounds(self._predictor, held_counts[None], total, "quota")
         return float(time_ratio * self._sample_count / (total * round_count))
@@ -52,7 +63,7 @@ class GroundRollout:
     def _limit_ratio(self, time_ratio: float) -> float:
         """Return the growth of the downlinked tiles that training.energy_budget_wh pays for."""
         budget_wh = self._planner.scenario.training.energy_budget_wh or math.inf
-        return min(time_ratio, budget_wh / max(self.snapshot.spent_wh, 1e-9))
+        return min(time_ratio, budget_wh / max(float(self.snapshot.spent_wh), 1e-9))
 
     def advance(self, end_s: float = math.inf) -> None:
         """Schedule epochs until the target, the horizon or end_s, or until MAX_EPOCH_COUNT."""
@@ -67,7 +78,8 @@ class GroundRollout:
                 self._error = error
                 return
             self._schedules.append(schedule)
-            self.snapshot = advance_snapshot(self.snapshot, schedule, planner.world)
+            snapshot = advance_snapshot(self.snapshot, schedule, planner.world)
+            self.snapshot = expect_captures(self._orbit, snapshot, snapshot.time_s)
             self._sample_count += int(schedule.get_trainer_counts().sum())
 
     def predict_arrival(self) -> float:
@@ -136,4 +148,4 @@ class GroundRollout:
         """A plan is charged at once for hops that end after the roll-out."""
         energy, snapshot = self._planner.world.energy, self.snapshot
         loads = energy.build_loads(snapshot.open_transfers.hops, np.zeros(0, TRAINING))
-        return snapshot.spent_wh - float(energy.sum_later_energy(loads, snapshot.time_s).sum())
+        return float(snapshot.spent_wh - energy.sum_later_energy(loads, snapshot.time_s).sum())

@@ -24,7 +24,7 @@ from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
-MIN_STOCK_S = 300.0
+MIN_STOCK_S = 120.0
 """The ground requests the tiles that it could draw in this time, or in the mission time so far."""
 MIN_RETRY_S = 5.0
 POLL_INTERVAL_S = 600.0
@@ -79,7 +79,8 @@ class GroundPlanner:
         elif schedule is None:
             schedule = build_idle_schedule(snapshot, self._choose_wait(snapshot, state, progress))
         encoded_state = msgspec.msgpack.encode(state, enc_hook=float)  # for NumPy scalars
-        return replace(schedule, start_s=start_s, planner_state=encoded_state)
+        times_s = {"start_s": start_s, "deadline_s": float(schedule.deadline_s)}
+        return replace(schedule, **times_s, planner_state=encoded_state)
 
     def _require_tiles(self, snapshot: PlannerInput) -> None:
         if len(snapshot.open_transfers.hops) == 0 or snapshot.time_s >= self.world.energy.end_s:
@@ -128,7 +129,7 @@ class GroundPlanner:
         """Return the time until a plan or a round may be due."""
         time_s, spans = snapshot.time_s, snapshot.open_transfers.spans
         end_s = min(state.next_plan_s, time_s + MAX_WAIT_S)
-        if progress.sample_count:
+        if snapshot.ground_counts is not None:
             end_s = min(end_s, self.rounds.find_idle_end(progress))
         if len(spans):
             tile_count = 0 if snapshot.ground_counts is None else snapshot.ground_counts.sum()

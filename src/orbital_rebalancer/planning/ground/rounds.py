@@ -1,5 +1,6 @@
 """When the ground trains, on how many samples, and how (journal/ground-training.md)."""
 
+import math
 from typing import Any
 
 import msgspec
@@ -19,23 +20,31 @@ from orbital_rebalancer.training.deep_recipes import is_deep
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.reuse import MAX_REPLAY_DRAW_COUNT
 from orbital_rebalancer.training.sampler import compute_sample_counts
-from orbital_rebalancer.training.stage_release import StageProgress
+from orbital_rebalancer.training.stage_release import CRITICAL_SAMPLE_COUNT, StageProgress
 from orbital_rebalancer.training.stages import adapt_recipe, list_stages
 
-MAX_DRAW_COUNT = 100
-"""The ground waits for further tiles once it has drawn each this often, on average."""
-MIN_CLASS_TILE_COUNT = 10
+MAX_DRAW_COUNT, REFERENCE_TILE_COUNT = 200, 1000
+"""The ground waits once it has drawn each tile this often, and less often if it has more tiles."""
+MIN_CLASS_TILE_COUNT = 20
 """The first round waits for this many tiles a class, on average."""
-ROUND_SAMPLE_COUNT = 500
+MIN_SAMPLE_COUNT, IDLE_SAMPLE_COUNT = 100, 1000
+"""Of a round: the fewest if arithmetic limits the job, and the number if the downlinks do."""
 MIN_ROUND_SHARE = 0.01
-"""A round has that many samples, or this share of all earlier ones."""
+"""A round has at least this share of all earlier samples, which bounds the number of rounds."""
 MAX_IDLE_SHARE = 0.05
 """Without further tiles, a round follows the last one after this share of the mission time."""
-SHAMPOO_SETTINGS: dict[str, Any] = {"weight_decay": 0.12, "rate_decay": 0.04}
-"""They suit tiles that are few and keep arriving."""
-COLOR_JITTER = 0.05
+REUSE_SETTINGS: dict[str, Any] = {"replay_share": 0.0, "color_jitter": 0.05}
+SHAMPOO_REUSE_SETTINGS = {"weight_decay": 0.12, "rate_decay": 0.01}
+"""Both apply once the tiles are reused, unless the scenario has a key for them."""
 SAMPLE_STREAM = 0x6D
 """Separates the random stream of the sample counts from the seed's other uses."""
+
+
+def _count_paced_samples(tile_counts: IntArray) -> float:
+    """Return the samples after which the ground waits for more than tile_counts[C]."""
+    # The accuracy follows the scarce classes, and the harmonic mean does too.
+    balanced_count = len(tile_counts) / float(np.mean(1 / (tile_counts + 1)))
+    return MAX_DRAW_COUNT * min(balanced_count, math.sqrt(REFERENCE_TILE_COUNT * balanced_count))
 
 
 class TrainingProgress(msgspec.Struct):
@@ -59,11 +68,12 @@ class RoundScheduler:
             training = replace(training, update_bits=EXACT_BITS)
         recipes = list_recipes(replace(scenario, training=training), layout, is_led_from_orbit=True)
         recipe = recipes[0]
+        settings = REUSE_SETTINGS | {"shifts": recipe.augments}
         if recipe.algorithm == "shampoo" and not is_deep(layout):
-            settings = SHAMPOO_SETTINGS.items()
-            recipe = replace(
-                recipe, **{k: v for k, v in settings if getattr(training, k, None) is None}
-            )
+            settings |= SHAMPOO_REUSE_SETTINGS
+        self._reuse_settings = {
+            name: value for name, value in settings.items() if getattr(training, name, None) is None
+        }
         self._stages = list_stages(scenario, layout)
         self.recipes = {stage: adapt_recipe(recipe, stage) for stage in self._stages}
         self._costs = {
@@ -94,6 +104,8 @@ class RoundScheduler:
 
     def find_idle_end(self, progress: TrainingProgress) -> float:
         """Return when a round is due even without further tiles."""
+        if not progress.sample_count:
+            return MAX_IDLE_SHARE * self._training.horizon_s
         return (1 + MAX_IDLE_SHARE) * progress.end_s
 
     def is_round_due(self, snapshot: PlannerInput, progress: TrainingProgress) -> bool:
@@ -103,21 +115,23 @@ class RoundScheduler:
         is_complete = not snapshot.held_counts.any() and snapshot.captures is None
         if is_complete and not self._training.has_fixed_duration:
             return True
-        counts, tile_count = counts[total_counts > 0], int(counts.sum())
+        if snapshot.time_s >= self.find_idle_end(progress):
+            return True
         if not progress.sample_count:
-            return tile_count >= min(MIN_CLASS_TILE_COUNT * len(counts), total_counts.sum() / 2)
+            min_count = MIN_CLASS_TILE_COUNT * len(counts)
+            min_count = min(min_count, self.choose_sample_count(snapshot, progress))
+            if snapshot.captures is None:
+                min_count = min(min_count, total_counts.sum() // 2)
+            return bool(counts.sum() >= min_count)
         recent_accuracy = max(snapshot.accuracies[1 - TARGET_STREAK :], default=0.0)
-        # The accuracy follows the scarce classes, and the harmonic mean does too.
-        balanced_count = len(counts) / np.mean(1 / (counts + 1))
         return bool(
-            progress.sample_count < MAX_DRAW_COUNT * balanced_count
+            progress.sample_count < _count_paced_samples(counts[total_counts > 0])
             or recent_accuracy >= self._training.planned_accuracy
-            or snapshot.time_s >= self.find_idle_end(progress)
         )
 
     def count_useful_tiles(self, progress: TrainingProgress, duration_s: float) -> int:
         """Return the samples that the ground can have drawn after duration_s more seconds."""
-        return progress.sample_count + int(duration_s / self._costs[progress.stage.stage].sample_s)
+        return progress.sample_count + int(duration_s / self._costs[self._stages[-1]].sample_s)
 
     def schedule_round(
         self, snapshot: PlannerInput, progress: TrainingProgress
@@ -128,24 +142,33 @@ class RoundScheduler:
         recipe, cost = self.recipes[stage], self._costs[stage]
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_STREAM, snapshot.epoch])
         sampler = "uniform" if training.sampler == "uniform" else "quota"
-        total = self.choose_sample_count(progress.sample_count)
+        total = self.choose_sample_count(snapshot, progress)
         sample_counts: IntArray = compute_sample_counts(counts[None], total, sampler, rng)[0]
         if progress.sample_count > MAX_REPLAY_DRAW_COUNT * counts.sum():  # as in adapt_to_reuse
-            replay_share = training.replay_share or 0.0
-            recipe = replace(recipe, replay_share=replay_share, shifts=recipe.augments)
-            recipe = replace(recipe, color_jitter=COLOR_JITTER)
+            recipe = replace(recipe, **self._reuse_settings)
         total = int(sample_counts.sum())
         end_s = snapshot.time_s + cost.compute_training_time(total)
         progress.sample_count, progress.end_s = progress.sample_count + total, end_s + cost.commit_s
-        time_ratio = self._costs[self._get_next_stage(stage)].sample_s / cost.sample_s
+        # A stage saves time only as far as the next one could not keep pace with the downlinks.
+        stage_s, next_stage_s = (
+            max(self._costs[key].sample_s * _count_paced_samples(counts), snapshot.time_s)
+            for key in (stage, self._get_next_stage(stage))
+        )
+        time_ratio = next_stage_s / stage_s
         numbers = range(snapshot.round_count + 1, snapshot.round_count + 2)
         progress.stage = progress.stage.add_rounds(sample_counts, numbers, time_ratio)
         return GroundRound(snapshot.time_s, end_s, sample_counts), recipe, progress.end_s
 
-    def choose_sample_count(self, earlier_count: int) -> int:
-        """Return the size of a round that follows earlier_count samples, given enough tiles."""
+    def choose_sample_count(self, snapshot: PlannerInput, progress: TrainingProgress) -> int:
+        """Return the size of the next round, given enough tiles."""
         training = self._training
         if training.samples_per_round != "auto":
             return training.samples_per_round
-        total = max(ROUND_SAMPLE_COUNT, int(MIN_ROUND_SHARE * earlier_count))
+        cost, total = self._costs[progress.stage.stage], IDLE_SAMPLE_COUNT
+        assert snapshot.ground_counts is not None
+        if cost.sample_s * _count_paced_samples(snapshot.ground_counts) > snapshot.time_s:
+            # Rounds of n samples take (overhead + n) * (1 + CRITICAL_SAMPLE_COUNT / n) in all.
+            overhead_count = (cost.fixed_s + cost.commit_s) / cost.sample_s
+            total = max(round(math.sqrt(overhead_count * CRITICAL_SAMPLE_COUNT)), MIN_SAMPLE_COUNT)
+        total = max(total, int(MIN_ROUND_SHARE * progress.sample_count))
         return min(total, training.max_samples_per_round)
