@@ -1,5 +1,6 @@
 """The ground archive: the pixels of every tile, as a pure function of its id."""
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
@@ -21,6 +22,7 @@ from orbital_rebalancer.records.tiles import (
     compute_class_offsets,
     compute_splitmix64,
     get_stored_checksums,
+    write_checksum,
 )
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -98,7 +100,10 @@ class TileArchive:
             self._write_random_crops(tile_ids, pixels)
         else:
             pixels[:] = crop_center_tiles(self._images[self._tile_images[tile_ids]], self.spec)
-        get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
+        if len(tile_ids) == 1:
+            write_checksum(records[0], tile_ids.item())
+        else:
+            get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
         return records
 
     def build_digest_function(self, tile_count: int) -> Callable[[IntArray], Digests]:
@@ -123,11 +128,16 @@ class TileArchive:
     def _draw_crops(self, tile_ids: Any) -> tuple[Any, Any]:
         """Return the indices of the image and the transform, of one id or of a uint64 array."""
         draws = compute_splitmix64(tile_ids + self._salt) >> 1
-        if not isinstance(tile_ids, int):
-            tile_ids, draws = tile_ids.view(np.int64), draws.view(np.int64)
-        blocks = self._block_offsets.searchsorted(tile_ids, "right") - 1
+        first_images: Any = self._first_images
+        image_counts: Any = self._image_counts
+        if isinstance(tile_ids, int):  # A memoryview yields Python integers, which are faster.
+            blocks = bisect_right(self._block_offsets.data, tile_ids) - 1
+            first_images, image_counts = first_images.data, image_counts.data
+        else:
+            draws = draws.view(np.int64)
+            blocks = self._block_offsets.searchsorted(tile_ids.view(np.int64), "right") - 1
         image_draws = draws // len(self._transforms)
-        images = self._first_images[blocks] + image_draws % self._image_counts[blocks]
+        images = first_images[blocks] + image_draws % image_counts[blocks]
         return images, draws - image_draws * len(self._transforms)
 
     def _write_random_crops(self, tile_ids: IntArray, pixels: ByteArray) -> None:

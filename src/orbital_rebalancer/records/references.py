@@ -59,6 +59,13 @@ def build_references(tile_ids: IntArray, digests: Digests) -> RecordArray:
     return references
 
 
+def encode_reference(tile_id: int, pixels: ByteArray) -> bytes:
+    """Return the stored bytes of build_references for one tile."""
+    digest = int(pixels @ get_digest_keys(len(pixels)))
+    check = (tile_id + 1 + digest * _DIGEST_KEY) * _ID_KEY % 2**32
+    return (digest | check << 32).to_bytes(REFERENCE_BYTES, "little")
+
+
 def identify_references(references: RecordArray) -> NDArray[np.uint32]:
     """Return the tile id that each reference implies. That of a corrupt one is arbitrary."""
     digests, checks = references.view("<u4").reshape(-1, 2).T

@@ -17,6 +17,7 @@ from orbital_rebalancer.records.references import (
     TileRenderer,
     build_references,
     compute_digests,
+    encode_reference,
     identify_references,
 )
 from orbital_rebalancer.records.store import (
@@ -34,6 +35,7 @@ from orbital_rebalancer.records.tiles import (
 from orbital_rebalancer.storage.disk import Disk
 
 _BLOCK_BYTES = 2**18
+_SEGMENT_0_NAME = get_segment_name(0)
 
 
 class SegmentContents(NamedTuple):
@@ -124,6 +126,15 @@ class SegmentFiles:
             resolved = self._resolve_references(tile_ids[referenced], references[referenced])
             records[referenced], is_intact[referenced] = resolved
         return records, is_intact
+
+    def read_referenced_tile(self, tile_id: int, position: int) -> tuple[ByteArray, bool]:
+        """Like read_tiles for one tile of segment 0, with a third of its array operations."""
+        assert self._render_tiles is not None
+        reference, read = bytearray(REFERENCE_BYTES), partial(self._disk.read_into, _SEGMENT_0_NAME)
+        result = read_sectors(read, position * REFERENCE_BYTES, memoryview(reference))
+        record = self._render_tiles(np.array([tile_id]))
+        expected = encode_reference(tile_id, record[0, :-CHECKSUM_BYTES])
+        return record, result.byte_count == REFERENCE_BYTES and reference == expected
 
     def _resolve_references(
         self, tile_ids: IntArray, references: RecordArray

@@ -80,6 +80,14 @@ class TileIndex:
             if first < extent.stop:
                 yield extent.clip_tiles(max(first, extent.first), min(stop, extent.stop))
 
+    def find_tile(self, tile_id: int) -> tuple[int, int]:
+        """Return the segment and the position of tile_id, or -1 for both."""
+        if index := bisect_left(self.extents, (tile_id + 1,)):
+            first, stop, segment, position, _ = self.extents[index - 1]
+            if tile_id < stop:
+                return segment, position + tile_id - first
+        return -1, -1
+
     def group_ranges(self) -> dict[int, Ranges]:
         """Return each segment's indexed tiles. A released segment has none."""
         groups: dict[int, Ranges] = {segment: [] for segment in self.segments}

@@ -513,6 +513,11 @@ class TileStore:
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
+        if len(ranges) == 1 and (tile_id := ranges[0][0]) + 1 == ranges[0][1]:
+            segment, position = self._index.find_tile(tile_id)
+            if self._files.holds_references(segment):
+                record, is_valid = self._files.read_referenced_tile(tile_id, position)
+                return record, [] if is_valid else ranges
         parts, row = [], 0
         for first, stop in ranges:
             for low, high, segment, position, _ in self._index.find_extents(first, stop):
