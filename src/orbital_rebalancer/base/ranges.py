@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable
+from itertools import chain
 
 import numpy as np
 
@@ -59,7 +60,8 @@ def list_tile_ids(ranges: Ranges) -> IntArray:
 
 def contains_tiles(ranges: Ranges, tile_ids: IntArray) -> BoolArray:
     """Return whether each of tile_ids is in ranges."""
-    return np.asarray(np.ravel(ranges).searchsorted(tile_ids, "right") % 2 == 1)
+    bounds = np.fromiter(chain.from_iterable(ranges), np.int64, 2 * len(ranges))
+    return np.asarray(bounds.searchsorted(tile_ids, "right") & 1, bool)
 
 
 def select_window(ranges: Ranges, offset: int, tile_count: int) -> Ranges:

@@ -29,12 +29,15 @@ class Stage(IntEnum):
     @property
     def side_share(self) -> float:
         """The share of a tile's side that a sample has, before it is rounded up."""
-        return {Stage.SMALL_CROP: 0.5, Stage.LARGE_CROP: 0.75}.get(self, 1.0)
+        return _SIDE_SHARES.get(self, 1.0)
 
     @property
     def uncropped(self) -> "Stage":
         """The stage with the same parameters and whole tiles."""
-        return Stage.TIED if self.side_share < 1 else self
+        return Stage.TIED if self in _SIDE_SHARES else self
+
+
+_SIDE_SHARES = {Stage.SMALL_CROP: 0.5, Stage.LARGE_CROP: 0.75}
 
 
 class Recipe(

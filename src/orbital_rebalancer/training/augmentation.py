@@ -57,10 +57,16 @@ def jitter_colors(
 def _get_crop_offsets(spec: TileSpec, size: int) -> tuple[IntArray, IntArray, IntArray]:
     """Return each pixel's index in a tile by [row, column], and a crop's rows and columns."""
     one_band = msgspec.structs.replace(spec, band_count=1)
-    indices = one_band.to_images(np.arange(spec.tile_size**2)[None])[0, :, :, 0]
+    indices = one_band.to_images(np.arange(spec.tile_size**2)[None])[0, :, :, 0].copy()
     crop = msgspec.structs.replace(one_band, tile_size=size)
     order = crop.to_images(np.arange(size**2)[None]).ravel().argsort()
     return indices, order // size, order % size
+
+
+@cache
+def _get_flat_offsets(spec: TileSpec, size: int) -> IntArray:
+    _, rows, columns = _get_crop_offsets(spec, size)
+    return rows * spec.tile_size + columns
 
 
 def crop_randomly(
@@ -68,6 +74,12 @@ def crop_randomly(
 ) -> ByteArray:
     """Return a square of each of tiles at a random position, as a tile of that size."""
     indices, rows, columns = _get_crop_offsets(spec, size)
+    if len(tiles) == 1:  # The same draws, with a third of the array operations.
+        position_count = spec.tile_size - size + 1
+        top, left = int(position_count * rng.random()), int(position_count * rng.random())
+        window = indices.reshape(-1)[top * spec.tile_size + left :]
+        chosen = window.take(_get_flat_offsets(spec, size))
+        return np.asarray(tiles.reshape(-1, spec.band_count).take(chosen, axis=0).reshape(1, -1))
     tops, lefts = ((spec.tile_size - size + 1) * rng.random((2, len(tiles), 1))).astype(np.int64)
     chosen = indices[tops + rows, lefts + columns]
     chosen += spec.tile_size**2 * np.arange(len(tiles))[:, None]

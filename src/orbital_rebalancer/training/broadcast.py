@@ -3,6 +3,7 @@
 A broadcast is self-contained: a satellite that missed earlier versions needs nothing else.
 """
 
+import struct
 from typing import NamedTuple
 
 import numpy as np
@@ -32,13 +33,15 @@ class Broadcast(NamedTuple):
 
     @property
     def class_mix(self) -> Float32Array:
-        return np.asarray(self.class_counts / max(self.class_counts.sum(), 1), np.float32)
+        counts = self.class_counts.tolist()
+        total = max(sum(counts), 1)
+        return np.array([count / total for count in counts], np.float32)
 
 
-def read_class_counts(payload: ByteArray, class_count: int) -> IntArray:
+def read_class_counts(payload: ByteArray, class_count: int) -> list[int]:
     """Return Broadcast.class_counts without decoding the rest of payload."""
     offset = HASH_BYTES + 4 * SCALAR_COUNT
-    return np.frombuffer(payload, np.float32, class_count, offset).astype(np.int64)
+    return list(map(int, struct.unpack_from(f"<{class_count}f", payload.data, offset)))
 
 
 class BroadcastCodec:
@@ -89,7 +92,7 @@ class BroadcastCodec:
             int.from_bytes(payload[:HASH_BYTES].data, "little"),
             rate_factor,
             bool(needs_moments),
-            read_class_counts(payload, self._class_count),
+            np.array(read_class_counts(payload, self._class_count), np.int64),
             UpdateGrid(weight_unit, header[SCALAR_COUNT + self._class_count :], int(seed)),
             vectors[0],
             dict(zip(self._vector_names, vectors[1:], strict=True)),

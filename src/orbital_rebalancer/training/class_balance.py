@@ -11,7 +11,7 @@ PRIOR_FLOOR = 1e-4
 
 def compute_class_weights(recipe: Recipe, round_mix: Float32Array) -> Float32Array | None:
     """Return each class's loss weight, if any. Their mean over round_mix is 1."""
-    if not (recipe.max_class_weight and round_mix.any()):
+    if not (recipe.max_class_weight and any(round_mix.tolist())):
         return None
     weights = 1 / np.maximum(len(round_mix) * round_mix, 1 / recipe.max_class_weight)
     return np.asarray(weights / (weights @ round_mix), np.float32)

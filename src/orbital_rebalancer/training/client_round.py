@@ -22,7 +22,7 @@ from orbital_rebalancer.training.augmentation import (
 )
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
 from orbital_rebalancer.training.components import decode_broadcast, get_components
-from orbital_rebalancer.training.corruption import flip_bit, remove_outlier
+from orbital_rebalancer.training.corruption import flip_bit, is_intact, remove_outlier
 from orbital_rebalancer.training.global_random import seed_python_and_numpy
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.network import Network
@@ -173,10 +173,13 @@ class ClientRound:
         if sample.flip_seed is not None:
             change = flip_bit(self._model.layout, update.change, sample.flip_seed)
             update = update._replace(change=change)
-        is_custom = recipe.algorithm not in ALGORITHMS
-        if (repaired := remove_outlier(update.change, is_custom)) is not None:
-            update = update._replace(change=repaired)
-        if failure := self._describe_failure(update):
+        repaired, failure, is_custom = None, "", not self._is_built_in
+        has_only_change = not update.statistics and math.isfinite(update.loss)
+        if not (has_only_change and is_intact(update.change, is_custom)):
+            if (repaired := remove_outlier(update.change, is_custom)) is not None:
+                update = update._replace(change=repaired)
+            failure = self._describe_failure(update)
+        if failure:
             if not recipe.has_recovery:
                 raise DivergenceError(
                     f"local training diverged: {failure}; lower training.learning_rate or "

@@ -29,16 +29,22 @@ def flip_bit(layout: ParameterLayout, change: Float32Array, seed: int) -> Float3
     return flipped
 
 
+def is_intact(change: Float32Array, is_custom: bool) -> bool:
+    """Return True for most updates that are within MAX_MAGNITUDE and have no corrupted element."""
+    peak = compute_peak(change)
+    return peak <= MAX_MAGNITUDE and (is_custom or peak**2 <= 0.9 * float(change.dot(change)))
+
+
 def remove_outlier(change: Float32Array, is_custom: bool = False) -> Float32Array | None:
     """Return a copy of change with 0 in place of a corrupted element, or None if it has none.
 
     An update that has diverged has many large elements, and is not repaired. MAX_DOMINANCE was
     measured for the built-in algorithms. If is_custom, any element up to MAX_MAGNITUDE is valid.
     """
+    if is_intact(change, is_custom):
+        return None
     with np.errstate(all="ignore"):
         peak = compute_peak(change)
-        if peak <= MAX_MAGNITUDE and (is_custom or peak**2 <= 0.9 * float(change @ change)):
-            return None
         index, others = int(np.abs(change).argmax()), change.copy()  # argmax prefers a NaN
         others[index] = 0
         norm = math.sqrt(np.square(others, dtype=np.float64).sum())

@@ -80,7 +80,9 @@ class LocalStep:
     @property
     def sample_counts(self) -> list[int]:
         """The drawn tiles of each class."""
-        counts: list[int] = np.bincount(self.labels, minlength=len(self._quotas)).tolist()
+        counts = [0] * len(self._quotas)
+        for label in self.labels.tolist():
+            counts[label] += 1
         return counts
 
     def draw_tiles(self, usable: Ranges) -> Ranges:
@@ -89,7 +91,7 @@ class LocalStep:
         seed: Any = _HashedSeed(b"%d %d %d" % self._key)  # NumPy's stubs omit ISeedSequence
         self._rng = rng = np.random.Generator(np.random.PCG64(seed))
         tile_ids = sample_tiles(usable, self._class_offsets, self._quotas, rng)
-        class_counts = read_class_counts(self.broadcast, len(self._quotas)).tolist()
+        class_counts = read_class_counts(self.broadcast, len(self._quotas))
         replay_round = ReplayRound(self.recipe.replay_share, self._class_offsets, class_counts)
         if replay_round.share:
             tile_ids = self._table.substitute_tiles(tile_ids, usable, replay_round, rng)

@@ -6,7 +6,7 @@ buffers are few and sensitive, so they stay float32. Frozen elements are not enc
 
 from collections.abc import Iterable, Mapping
 from itertools import accumulate, pairwise
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
@@ -65,6 +65,18 @@ class ModelCodec(Protocol):
         """Write every element that is not frozen into vector."""
 
 
+class _GridPart(NamedTuple):
+    """A matrix's weights in the flat vector, and its codes and levels in the payload."""
+
+    span: slice
+    shape: tuple[int, int]
+    step_shape: tuple[int, ...]
+    width: int
+    center: np.float32
+    code_part: slice
+    level_part: slice
+
+
 class GridCodec:
     """The float32 ranges, and then each matrix's step codes and its levels in storage order.
 
@@ -92,7 +104,14 @@ class GridCodec:
         self._float_parts = list(zip(self.float_ranges, parts, strict=False))
         code_parts = parts[len(self.float_ranges) :]
         self._grid_parts = [
-            (matrix, matrix.ranges[0], width, code_parts[2 * index], code_parts[2 * index + 1])
+            _GridPart(
+                matrix.ranges[0],
+                (-1, matrix.input_count) if matrix.is_transposed else (-1, matrix.output_count),
+                (-1, 1) if matrix.is_transposed else (-1,),
+                width,
+                np.float32((2**width - 1) / 2),
+                *code_parts[2 * index : 2 * index + 2],
+            )
             for index, (matrix, width) in enumerate(self._widths.items())
         ]
         self.byte_count = sum(sizes)
@@ -117,11 +136,12 @@ class GridCodec:
         return np.concatenate([np.empty(0, np.uint8), *parts])
 
     def decode(self, payload: ByteArray, vector: Float32Array) -> None:
+        source, target = payload.data, vector.data.cast("B")
         for span, part in self._float_parts:
-            vector[span] = payload[part].view(np.float32)
-        for matrix, span, width, code_part, level_part in self._grid_parts:
+            target[4 * span.start : 4 * span.stop] = source[part]
+        for span, shape, step_shape, width, center, code_part, level_part in self._grid_parts:
             stored = vector[span]
             stored[:] = unpack_values(payload[level_part], len(stored), width)
-            stored -= (2**width - 1) / 2
-            weights = matrix.get_weight(vector)
-            weights *= STEP_SIZES.take(payload[code_part])
+            stored -= center
+            weights = stored.reshape(shape)
+            weights *= STEP_SIZES.take(payload[code_part]).reshape(step_shape)
