@@ -143,7 +143,7 @@ class SatelliteExecutor:
     ) -> None:
         self.machine = machine
         self._store = store
-        self._client_states = ClientStateLog(store.disk, store.record_damage)
+        self._client_states = ClientStateLog(store.disk, store.record_damage, not has_barrier)
         self._environment = environment
         self._link_sensor = LinkSensor(satellite, environment.read_contacts)
         self._satellite = satellite

@@ -60,6 +60,8 @@ def _encode_header(value: Any) -> bytes:
 def _encode_array(value: Any) -> Any:
     if isinstance(value, np.generic):
         return value.item()
+    if value.nbytes < _MIN_VIEW_BYTES:  # Exporting a buffer costs more than copying a small array.
+        return msgspec.msgpack.Ext(_ARRAY_EXTENSION, _encode_header(value) + value.tobytes())
     return msgspec.msgpack.Ext(_ARRAY_EXTENSION, b"".join((_encode_header(value), value.ravel())))
 
 
@@ -78,7 +80,8 @@ def _decode_array(code: int, data: memoryview) -> Any:
         if len(elements) >= _MIN_VIEW_BYTES and dtype.itemsize == 1 and not elements.readonly:
             return np.frombuffer(elements, dtype).reshape(shape)
         # The bytearray copy is aligned and writable, and does not keep the frame alive.
-        return np.frombuffer(bytearray(elements), dtype).reshape(shape)
+        array = np.frombuffer(bytearray(elements), dtype)
+        return array if array.shape == shape else array.reshape(shape)
     except (IndexError, ValueError, struct.error, zlib.error, MemoryError) as error:
         raise msgspec.DecodeError(f"malformed array in extension {code}: {error}") from error
 

@@ -24,6 +24,7 @@ from orbital_rebalancer.storage.disk import Disk
 LOG_NAME = f"{CLIENT_STATE_PREFIX}1"
 PREVIOUS_LOG_NAME = f"{CLIENT_STATE_PREFIX}0"
 FULL_LOG_BYTES = 2**17
+MAX_CACHED_BYTES = 2**14
 
 _MAGIC = b"\xffstate\xff\n"
 _TRAILER = struct.Struct("<QII8s")
@@ -42,11 +43,12 @@ class _Record(NamedTuple):
 
 
 def encode_record(model_version: int, state: NamedTensors) -> memoryview:
-    tensors = zip(state, map(np.ascontiguousarray, state.values()), strict=True)
-    record = bytearray()
-    _ENCODER.encode_into(
-        [(name, tensor.dtype.str, tensor.shape, tensor.data) for name, tensor in tensors], record
-    )
+    record, rows = bytearray(), []
+    for name, tensor in zip(state, map(np.ascontiguousarray, state.values()), strict=True):
+        # Exporting a buffer costs more than copying a small array.
+        data = tensor.tobytes() if tensor.nbytes <= MAX_CACHED_BYTES else tensor.data
+        rows.append((name, tensor.dtype.str, tensor.shape, data))
+    _ENCODER.encode_into(rows, record)
     record += _TRAILER.pack(len(record), model_version, zlib.crc32(record), _MAGIC)
     return memoryview(record)
 
@@ -105,21 +107,32 @@ def _read_state(disk: Disk, record: _Record) -> NamedTensors | None:
 class ClientStateLog:
     """Each state is read from the disk, so a restart finds the same one.
 
+    If caches_state, a small state also stays in memory. That is for jobs without scheduled faults,
+    whose results after a damaged disk need not be repeatable.
     record_damage receives the name of a file that is corrupt.
     """
 
     def __init__(
-        self, disk: Disk, record_damage: Callable[[str], None] = lambda name: None
+        self,
+        disk: Disk,
+        record_damage: Callable[[str], None] = lambda name: None,
+        caches_state: bool = False,
     ) -> None:
+        self._caches_state = caches_state
+        self._cached_state: NamedTensors | None = None
+        """The state of _newest."""
         self._disk, self._record_damage = disk, record_damage
         self._newest: _Record | None = None
         """The last appended record, until a load does not use it. It saves the search."""
 
     def load_state(self, model_version: int) -> NamedTensors:
         """Return the state for the round that starts from model_version."""
-        newest, self._newest = self._newest, None
+        newest = self._newest
+        is_previous = newest is not None and newest.model_version < model_version
+        if is_previous and self._cached_state is not None:
+            return self._cached_state
+        self._newest = None
         with contextlib.suppress(OSError):
-            is_previous = newest is not None and newest.model_version < model_version
             if newest and is_previous and (state := _read_state(self._disk, newest)) is not None:
                 self._newest = newest
                 return state
@@ -146,6 +159,8 @@ class ClientStateLog:
                 raise
             trailer = _TRAILER.unpack(record[-_TRAILER.size :])
             self._newest = _Record(LOG_NAME, size + len(record), *trailer[:-1])
+            is_cached = self._caches_state and len(record) <= MAX_CACHED_BYTES
+            self._cached_state = {key: state[key].copy() for key in state} if is_cached else None
 
     def _prepare_log(self, model_version: int) -> int:
         """Drop the records from model_version on, and replace a full log. Return the log's size."""

@@ -172,6 +172,13 @@ class Connection:
 
     def _add_incoming(self, data: memoryview) -> None:
         while self._is_established:
+            is_between_frames = not (self._incoming_count or self._is_frame or self.expected_token)
+            if is_between_frames and len(data) >= _LENGTH.size:
+                stop = _LENGTH.size + _LENGTH.unpack_from(data)[0]
+                if stop <= len(data):  # A whole frame needs no reassembly.
+                    frame, data = bytearray(data[_LENGTH.size : stop]), data[stop:]
+                    self._deliver_frame(frame)
+                    continue
             first, missing_count = self._incoming_count, len(self._incoming) - self._incoming_count
             if len(data) < missing_count:
                 self._incoming_count += len(data)
@@ -198,9 +205,13 @@ class Connection:
                 self.abort()
             else:
                 self._expect_bytes(length, is_frame=True)
-        elif not self.is_closed:
+        else:
+            self._deliver_frame(data)
+
+    def _deliver_frame(self, frame: bytearray) -> None:
+        if not self.is_closed:
             try:
-                self._on_frame(self, data)
+                self._on_frame(self, frame)
             except msgspec.DecodeError:
                 self.abort()
 
