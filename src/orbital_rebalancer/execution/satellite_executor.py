@@ -140,7 +140,10 @@ class SatelliteExecutor:
         satellite: int,
         satellite_count: int,
         has_barrier: bool,
+        flush_frames: Callable[[], None] = lambda: None,
     ) -> None:
+        """flush_frames writes the queued frames now, instead of after the event."""
+        self._flush_frames = flush_frames
         self.machine = machine
         self._store = store
         self._client_states = ClientStateLog(store.disk, store.record_damage, not has_barrier)
@@ -299,6 +302,8 @@ class SatelliteExecutor:
                 endpoint = self._satellite_count + self.machine.coordinator_slot
             self._last_tags[endpoint] = message.tag
             execute_send(self._environment, endpoint, send, is_admitted)
+            if type(message) is PlanMessage:  # A round waits for a chain of dozens of relays.
+                self._flush_frames()
         if self._has_barrier and isinstance(message, ReportMessage):
             self._environment.send_notification(TickDone(message.tag, self._satellite))
 

@@ -65,10 +65,13 @@ class SatelliteNode:
         machine = build_satellite_machine(self._adapt_config(config), state.account)
         environment, count = cast(SatelliteEnvironment, self), host.topology.satellite_count
         self._executor = SatelliteExecutor(
-            machine, self._store, environment, satellite, count, job.has_faults
+            machine, self._store, environment, satellite, count, job.has_faults, self._flush_buffers
         )
         if must_load_role(job, state):
             self._executor.load_role(state.parts)
+
+    def _flush_buffers(self) -> None:
+        """Write the queued events and frames, if the engine does not do that after each step."""
 
     def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
         return config
