@@ -28,6 +28,10 @@ from orbital_rebalancer.planning.scheduling.candidates import (
 )
 from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
+from orbital_rebalancer.planning.scheduling.large_fleets import (
+    remove_idle_satellites,
+    select_nearest_trainers,
+)
 from orbital_rebalancer.planning.scheduling.links import TIME_STEP_S, round_time_down
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
@@ -107,6 +111,9 @@ class RoundDraft(NamedTuple):
         if (count := len(packed.transfers)) and is_excessive(count):
             count = bisect_left(range(1, count), True, key=is_excessive)
         hops, transfers = select_transfers(count)
+        if len(trainers := self.training["satellite"]):
+            busy_satellites = np.append(trainers, np.array(self.standbys, np.int64))
+            hops = remove_idle_satellites(snapshot, hops, busy_satellites)
         return Schedule(
             start_s=snapshot.time_s,
             deadline_s=self.forest.deadline_s,
@@ -186,6 +193,9 @@ def _search_round(
         if (candidate := choose_candidate(builder, previous_s)) and is_auto:
             rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
             samples = builder.compute_samples(candidate.sample_totals)
+            # The predictor does not know that distant satellites may hold other regions' images.
+            if not (scenario.data.plane_images or scenario.data.has_manifest):
+                samples *= select_nearest_trainers(predictor, builder, candidate, samples)[:, None]
             eligible, rounds = choose_participants(predictor, samples, rng)
             candidate = candidate._replace(eligible=eligible, predicted_rounds=rounds)
         return _build_draft(builder, candidate) if candidate else None
