@@ -266,8 +266,8 @@ class CommittedState:
             self.ownership, self.retained, self.has_archive, captures=self.captures or None
         )
         retained_counts, ground_counts = None, self.ownership.ground_counts
-        if len(unreleased := select_unreleased(self.retained)):
-            firsts, stops, satellites, _ = unreleased.T
+        if len(self.retained):
+            firsts, stops, satellites, _ = select_unreleased(self.retained).T
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
             captures=self.captures or None,

@@ -32,7 +32,7 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     missing_counts: IntArray
     """Tiles that a satellite owns and has lost."""
     range_counts: IntArray
-    """Id ranges that each satellite owns. They set the size of its part of a plan."""
+    """Id ranges that a plan lists for each satellite. They set the size of its part."""
     levels_wh: FloatArray
     silent: BoolArray
     """The suspects among the silent satellites. They only receive probes."""
@@ -61,7 +61,10 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     version_rounds: tuple[int, ...] | None = None
     """The round count of each of accuracies. None means 1, 2, ..."""
     retained_counts: IntArray | None = None
-    """Per satellite, the copies that it no longer owns but may not delete yet."""
+    """Per satellite, the copies that it no longer owns but may not delete yet.
+
+    It is None only if no release remains to be executed either.
+    """
     has_trained: BoolArray | None = None
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
     follows_outage: bool = False
