@@ -85,14 +85,16 @@ def test_all_satellites_train_if_planes_have_their_own_images():
 
 def test_fewer_trainers_cost_at_most_the_tolerance(monkeypatch):
     times_s = []
-    for fleet_size, tolerance in (SATELLITE_COUNT, 1.0), (6, 2.0):
+    for fleet_size, tolerance in (SATELLITE_COUNT, 1.0), (6, 1.1):
         monkeypatch.setattr(large_fleets, "LARGE_FLEET_SIZE", fleet_size)
         monkeypatch.setattr(large_fleets, "TIME_TOLERANCE", tolerance)
-        job = build_custom_job(SETTINGS | {"planner.policy": "none"})
+        job = build_custom_job(
+            SETTINGS | {"planner.policy": "none", "training.target_accuracy": 0.6}
+        )
         snapshot = job.planner.build_initial_snapshot()
         schedule = job.planner.schedule_epoch(snapshot)
         state = job.planner.restore_state(replace(snapshot, planner_state=schedule.planner_state))
         times_s.append((state.round_s * state.predicted_rounds, len(schedule.training)))
     (all_s, all_count), (nearest_s, nearest_count) = times_s
     assert 7 < nearest_count < all_count
-    assert nearest_s <= 2.0 * all_s
+    assert nearest_s <= 1.1 * all_s

@@ -144,7 +144,7 @@ class SatelliteExecutor:
     ) -> None:
         """flush_frames writes the queued frames now, instead of after the event."""
         self._flush_frames = flush_frames
-        self.machine = machine
+        self.machine, machine.has_faults = machine, has_barrier
         self._store = store
         self._client_states = ClientStateLog(store.disk, store.record_damage, not has_barrier)
         self._environment = environment

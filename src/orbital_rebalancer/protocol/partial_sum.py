@@ -39,7 +39,7 @@ class InboundSum:
 
     def add_last_piece(self, piece: PackedUpdate | None, piece_count: int) -> bool:
         """End the stream, and return whether all piece_count pieces have arrived."""
-        if piece is None or self.chunk_count != piece_count:
+        if piece is None or (piece_count > 1 and self.chunk_count != piece_count):
             return False
         self.pieces.append(piece)
         return True

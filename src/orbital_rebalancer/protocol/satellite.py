@@ -203,6 +203,8 @@ class SatelliteMachine:
         self.satellite = config.satellite
         self.is_root = False
         """Whether the leader of tag runs on this satellite."""
+        self.has_faults = True
+        """Whether scheduled faults can strike. The executor sets this."""
         self.has_replica = False
         """Whether it could take over. The satellite's OrbitRole sets this."""
         self._reserved_epochs: Ranges | None = None
@@ -504,7 +506,7 @@ class SatelliteMachine:
             training=training,
             tile_relay=tile_relay,
             model_relay=model_relay,
-            sum_relay=SumRelay(tag, header.round, reduce_hop, sum_hops),
+            sum_relay=SumRelay(tag, header.round, reduce_hop, sum_hops, self.has_faults),
             shortfall_wh=round(part.level_wh - level_wh, SHORTFALL_DIGITS),
         )
 

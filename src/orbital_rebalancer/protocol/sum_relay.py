@@ -62,7 +62,19 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
 
 
 class SumRelay:
-    def __init__(self, tag: Tag, header: RoundHeader, hop: Hop, child_hops: list[Hop]) -> None:
+    def __init__(
+        self,
+        tag: Tag,
+        header: RoundHeader,
+        hop: Hop,
+        child_hops: list[Hop],
+        has_faults: bool = True,
+    ) -> None:
+        """Only a scheduled fault has a mission time, and so can strike within a single piece.
+
+        Unless has_faults, a sum of one piece therefore travels in the report without any SumChunk.
+        """
+        self._is_chunked = has_faults or header.sum_piece_count > 1
         self._tag, self._header, self._hop = tag, header, hop
         self.children = {child_hop.source: child_hop for child_hop in child_hops}
         """The children whose reports are awaited."""
@@ -117,7 +129,7 @@ class SumRelay:
 
     def build_chunk_sends(self, update: PackedUpdate | None) -> Iterator[Send]:
         """Send what can be added so far. update is this satellite's own term."""
-        if not (update or self._streams or self._is_broken):
+        if not (self._is_chunked and (update or self._streams or self._is_broken)):
             return
         if not all(self._is_streaming(child) for child in self._streams if child in self.children):
             return
@@ -139,7 +151,8 @@ class SumRelay:
         hop, piece = self._hop, None
         own_reports = [EncodedReports(1, encode(report))] if report else []
         reports = EncodedReports.concatenate(self._reports + own_reports)
-        if self._chunk_count and not self._is_broken:
+        has_sum = self._chunk_count if self._is_chunked else update or self._streams
+        if has_sum and not self._is_broken:
             assert hop.has_model, "a partial sum needs a hop with has_model"
             piece = self._add_next_pieces(update)
         else:
@@ -169,7 +182,8 @@ class SumRelay:
     def _add_next_pieces(self, update: PackedUpdate | None) -> PackedUpdate:
         terms = [stream.pieces.popleft() for stream in self._streams.values()]
         if update is not None:
-            terms.append(slice_update(update, self._chunk_count - 1, self._header.sum_piece_count))
+            index = max(self._chunk_count - 1, 0)
+            terms.append(slice_update(update, index, self._header.sum_piece_count))
         piece = add_updates(terms)
         self._tensor_byte_count += piece.nbytes
         return piece
