@@ -77,6 +77,8 @@ def count_distinct_tiles(
     held_counts: FloatArray | IntArray, initial_counts: IntArray, turnover: float
 ) -> FloatArray:
     """Members that replace the present ones bring tiles of their own, but reuse the moved ones."""
+    if turnover == 1:
+        return np.asarray(held_counts, np.float64)
     return np.asarray(held_counts + (turnover - 1) * np.minimum(held_counts, initial_counts))
 
 
@@ -123,6 +125,7 @@ class CostModel:
         tile_count = transfer_wh = delivery_s = 0.0
         sums = [np.zeros(5)]  # progress, active time, rounds, energy and samples, after each period
         last: tuple[FloatArray, FloatArray, float] | None = None
+        held_totals, members, is_absent = np.einsum("nc->n", counts), None, np.zeros(0, bool)
 
         def predict_rounds(counts: FloatArray, totals: FloatArray) -> float:
             """Reuse the last result if the round is about the same."""
@@ -130,9 +133,14 @@ class CostModel:
             if not (
                 last and last[0] is counts and abs(totals - last[1]).sum() <= totals.sum() / 20
             ):
-                samples = compute_expected_samples(
-                    counts, totals, self.scenario.training.get_sampler(option.recipe.algorithm)
-                )
+                sampler = self.scenario.training.get_sampler(option.recipe.algorithm)
+                if action.target_name == IDEAL and totals.any():
+                    # All trainers hold the same tiles, so they draw like one that holds them all.
+                    pooled = np.count_nonzero(totals) * counts[:1]
+                    mix = compute_expected_samples(pooled, totals.sum(keepdims=True), sampler)
+                    samples = totals[:, None] * (mix / mix.sum())
+                else:
+                    samples = compute_expected_samples(counts, totals, sampler)
                 distinct_counts = count_distinct_tiles(counts, self.initial_counts, turnover)
                 predictor = bind_regions(option.predictor, counts, turnover)
                 predictor = bind_held_counts(predictor, distinct_counts, self.overrun)
@@ -144,6 +152,7 @@ class CostModel:
             if last_s > self.planning_s and has_move and sums[-1][0] < remaining:
                 counts, energy_wh, time_share = self._predict_move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
+                    held_totals, members = np.einsum("nc->n", counts), None
                     delay_s = max(self.planning_s + round_s - first_s, 0)
                     unmoved_share = min(delay_s / duration_s + time_share / 2, 1)
                     tile_count += float(np.maximum(counts - earlier_counts, 0).sum())
@@ -152,7 +161,7 @@ class CostModel:
             middle_s = self.cohorts.get_time(first_s + duration_s / 2)
             presence = self.cohorts.measure_presence(middle_s, round_s)
             presence *= is_trainer & (presence * round_s >= link_s / 2)
-            totals = np.minimum(self.count_samples(action, presence), np.einsum("nc->n", counts))
+            totals = np.minimum(self.count_samples(action, presence), held_totals)
             affordable_count = max(self._leaders_wh[period] / leader_wh - sums[-1][2], 0)
             round_count = min(duration_s / round_s, affordable_count)
             energy_wh = compute_work(cost, totals) * self.budget.sample_wh + radio_wh * (totals > 0)
@@ -167,7 +176,9 @@ class CostModel:
                 )
                 if share
             )
-            is_absent = (self._period_members[period] & is_trainer) @ counts < 1
+            if members is None or not np.array_equal(members, self._period_members[period]):
+                members = self._period_members[period]
+                is_absent = (members & is_trainer) @ counts < 1
             progress, missed_progress = limit_progress(
                 progress, missed_progress, is_absent, self.scenario.training
             )
