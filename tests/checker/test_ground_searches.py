@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.planning import review, strategy
 from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.scenario import planning_charge
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
@@ -75,3 +76,17 @@ def test_restarted_planner_waits_for_the_rest_of_a_measured_search(monkeypatch):
     assert schedule.deadline_s < 500
     snapshot = replace(snapshot, time_s=schedule.deadline_s, planner_state=schedule.planner_state)
     assert restarted.schedule_epoch(snapshot).hops["start_s"].min() >= 500
+
+
+@pytest.mark.parametrize("is_charged", [True, False])
+def test_default_charge_follows_the_size_and_the_checker_verifies_it(monkeypatch, is_charged):
+    """Each cell costs more here, so that a small fleet exceeds the least charge."""
+    monkeypatch.setattr(planning_charge, "SEARCH_S_PER_ROOT_CELL", 2.0 * is_charged)
+    cluster = run_epochs(2, {"planner.planning_s": "auto"})
+    genesis, *records = cluster.read_records()
+    first = next(record.schedule for record in records if isinstance(record, Plan))
+    expected_s = 2 * genesis.initial_counts.size**0.5 if is_charged else 1.0
+    assert first.hops["start_s"].min() == pytest.approx(expected_s)
+    monkeypatch.setattr(planning_charge, "SEARCH_S_PER_ROOT_CELL", 2.0)
+    expected_codes = set() if is_charged else {"uncharged-planning-time"}
+    assert get_codes(cluster.check_history()) == expected_codes

@@ -30,6 +30,7 @@ from orbital_rebalancer.records.history import (
 )
 from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
 from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.scenario.planning_charge import MIN_CHARGE_S
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
@@ -443,7 +444,7 @@ def solve_flows_at_ground_speed(run):
     plan = run.find_record(
         Plan, lambda plan: plan.schedule.transfers["tile_count"].any() and plan.epoch > 2
     )
-    plan_age_s = run.scenario.planner.planning_s
+    plan_age_s = MIN_CHARGE_S
     run.edit_record(plan, schedule=replace(plan.schedule, plan_age_s=plan_age_s))
 
 

@@ -15,6 +15,7 @@ from orbital_rebalancer.records.arrays import (
     TRAINING,
     HopKind,
 )
+from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.stages import get_stage_layout
@@ -300,7 +301,8 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
             assert world.tiles_per_s[holders].max() * duration_s < 1
         assert training.target_accuracy < trained_classes.mean()
         assert not training.target_class_recall
-    solve_s = 1.0 if scenario.planner.planning_s == "measured" else scenario.planner.planning_s
+    charge = compute_planning_charge(scenario.planner, snapshot.held_counts.size)
+    solve_s = charge.solve_s if charge else 1.0
     is_auto = training.samples_per_round == "auto"
     assert totals.max() <= (
         training.max_samples_per_round if is_auto else training.samples_per_round

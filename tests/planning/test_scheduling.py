@@ -17,6 +17,7 @@ from planning.scheduling_worlds import (
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.scenario.planning_charge import MIN_CHARGE_S
 
 FIXED_SAMPLES = {
     "training.samples_per_round": 500,
@@ -193,7 +194,7 @@ def test_silent_fleet_rejoins_in_one_short_epoch():
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), silent=np.ones(4, bool))
     snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
     assert not snapshot.silent.any()
-    assert snapshot.time_s <= scenario.planner.planning_s + 1
+    assert snapshot.time_s <= MIN_CHARGE_S + 1
 
 
 def test_idle_epoch_ends_at_the_next_uplink():

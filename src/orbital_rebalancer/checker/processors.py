@@ -13,6 +13,7 @@ from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.links import find_overlaps
 from orbital_rebalancer.checker.training_charges import FIRST_FORMAT_WITH_WORK
 from orbital_rebalancer.records.searches import SearchKind
+from orbital_rebalancer.scenario.planning_charge import PlanningCharge, compute_planning_charge
 from orbital_rebalancer.scenario.schema import Scenario
 
 ORBIT_PLANNING_FACTOR = 4
@@ -67,9 +68,9 @@ def check_processors(
                 f"epoch {epoch}: satellite {satellite} takes the server's step in "
                 f"{end_s - start_s} s, but it needs {required_s} s at training.flops = {flops:g}",
             )
-    if scenario.planner.planning_s != "measured":
-        _check_planning(scenario.planner.planning_s, log, findings)
-        _check_searches(scenario.planner.planning_s, log, findings)
+    if charge := compute_planning_charge(scenario.planner, log.genesis.initial_counts.size):
+        _check_planning(charge, log, findings)
+        _check_searches(charge, log, findings)
 
 
 def check_processor_overlaps(intervals: RecordArray, findings: Findings) -> None:
@@ -83,17 +84,19 @@ def check_processor_overlaps(intervals: RecordArray, findings: Findings) -> None
         )
 
 
-def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:
-    """The first plan costs planning_s. Flows that were solved in orbit are older than a solve."""
-    if (lease := log.first_lease) and lease.time_s < planning_s - TIME_TOLERANCE_S:
-        message = f"the first lease is at {lease.time_s} s, before planning_s = {planning_s}"
+def _check_planning(charge: PlanningCharge, log: LogReplay, findings: Findings) -> None:
+    """The first plan costs a search. Flows that were solved in orbit are older than a solve."""
+    if (lease := log.first_lease) and lease.time_s < charge.search_s - TIME_TOLERANCE_S:
+        message = (
+            f"the first lease is at {lease.time_s} s, but its search takes {charge.search_s} s"
+        )
         findings.add_violation("uncharged-planning-time", message)
     for epoch in log.epochs:
         schedule, lease = epoch.plans[0].schedule, epoch.base.lease
         if lease is None or not schedule.transfers["tile_count"].any():
             continue
         snapshot_s = schedule.select_tile_hops()["start_s"].max(initial=0) - schedule.plan_age_s
-        required_s = planning_s * (ORBIT_PLANNING_FACTOR if snapshot_s > lease.time_s else 1)
+        required_s = charge.solve_s * (ORBIT_PLANNING_FACTOR if snapshot_s > lease.time_s else 1)
         if schedule.plan_age_s < required_s - TIME_TOLERANCE_S:
             findings.add_violation(
                 "uncharged-planning-time",
@@ -102,7 +105,7 @@ def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> No
             )
 
 
-def _check_searches(planning_s: float, log: LogReplay, findings: Findings) -> None:
+def _check_searches(charge: PlanningCharge, log: LogReplay, findings: Findings) -> None:
     """A search starts with a plan. Its result applies only after the time that it is charged."""
     schedules = {epoch.number: epoch.plans[0].schedule for epoch in log.epochs}
     starts_s = {schedule.start_s for schedule in schedules.values()}
@@ -115,13 +118,13 @@ def _check_searches(planning_s: float, log: LogReplay, findings: Findings) -> No
         schedule, lease = schedules[epoch.number], epoch.base.lease
         searches: list[tuple[SearchKind, float | None, float]]
         if lease is not None:
-            required_s, charged_from_s = ORBIT_PLANNING_FACTOR * planning_s, lease.time_s
+            factor, charged_from_s = ORBIT_PLANNING_FACTOR, lease.time_s
             searches = [
                 ("strategy", schedule.strategy_search_s, schedule.start_s),
                 ("successor", schedule.path_search_s, schedule.deadline_s),
             ]
         elif epoch.plans[0].format_version >= FIRST_FORMAT_WITH_GROUND_SEARCH_CHARGE:
-            required_s, charged_from_s = planning_s, 0.0
+            factor, charged_from_s = 1, 0.0
             first_hop_s = float(schedule.hops["start_s"].min(initial=schedule.deadline_s))
             searches = [("strategy", schedule.strategy_search_s, first_hop_s)]
         else:
@@ -129,6 +132,7 @@ def _check_searches(planning_s: float, log: LogReplay, findings: Findings) -> No
         for name, search_s, used_s in searches:
             if search_s is None:
                 continue
+            required_s = factor * (charge.search_s if name == "strategy" else charge.solve_s)
             is_early = (
                 search_s >= charged_from_s and used_s - search_s < required_s - TIME_TOLERANCE_S
             )

@@ -32,6 +32,7 @@ from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.prediction.predictor import Predictor, get_region_map
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
 
@@ -186,9 +187,9 @@ class LeaderPlanner:
             tile_s = 8 * self._scenario.data.tile_bytes / self.mesh_bps
             supply_s = max(SUPPLY_ROUND_COUNT * (round_s + tile_s), MIN_SUPPLY_S)
             path = msgspec.structs.replace(path, supply_s=supply_s)
-        planning_s = self._scenario.planner.planning_s
-        if snapshot.leader is not None and planning_s != "measured":
-            ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
+        charge = compute_planning_charge(self._scenario.planner, snapshot.held_counts.size)
+        if snapshot.leader is not None and charge:
+            ready_s = start_s + ORBIT_PLANNING_RATIO * charge.solve_s
             path = msgspec.structs.replace(path, search_s=start_s, ready_s=ready_s)
         return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
 

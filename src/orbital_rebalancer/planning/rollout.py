@@ -29,6 +29,7 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.planning_charge import MAX_REGION_CELL_COUNT
 
 if TYPE_CHECKING:
     from orbital_rebalancer.planning.planner import Planner
@@ -56,6 +57,8 @@ MAX_STEP_COUNT = 128
 MAX_WORK = 160
 MAX_SATELLITE_STEP_COUNT = 60_000
 """Bounds on a roll-out's work. The rest of the job is extrapolated."""
+SOLVE_CELL_COUNT = 12_000
+"""A solve is one step of work for each such product of satellites and classes, but at least one."""
 STEP_SATELLITE_SECONDS = 20_000
 """An epoch has one more step of work for each such product of its time and the satellites."""
 PATH_SEARCH_WORK = 20
@@ -91,6 +94,8 @@ class Rollout:
         count = planner.world.satellite_count
         self._max_work = min(MAX_SATELLITE_STEP_COUNT / count, MAX_WORK)
         self._max_step_count = max_step_count
+        cell_count = min(snapshot.held_counts.size, MAX_REGION_CELL_COUNT)
+        self._solve_work = max(cell_count / SOLVE_CELL_COUNT, 1.0)
         horizon_s = planner.scenario.training.horizon_s - snapshot.time_s
         # An estimate means little beyond the contacts that the search has seen.
         seen_s = max(3 * self.decision.ideal_s, state.path.end_s - snapshot.time_s)
@@ -230,11 +235,13 @@ class Rollout:
         Each round keeps its size. An epoch without a round may be waiting for a class.
         """
         strategy, ideal_s = self.planner.strategy, 0.0
-        predictor = strategy.get_option(self.decision.action).predictor
         total = self.decision.remaining_progress * self.slowdown
         for index, (schedule, end, epoch_count, totals) in enumerate(self.steps):
             duration_s, class_count = end.time_s - schedule.start_s, end.held_counts.shape[1]
             if schedule.recipe:
+                predictor = strategy.get_option(
+                    self.decision.action, schedule.recipe.stage
+                ).predictor
                 counts = np.full(
                     end.held_counts.shape, end.held_counts.sum() / class_count / len(totals)
                 )
@@ -288,7 +295,10 @@ class Rollout:
                 slot_count = (state.path.end_s - snapshot.time_s) / (state.path.slot_s or math.inf)
                 self.work += PATH_SEARCH_WORK * max(slot_count, 0) / MAX_SLOT_COUNT
         stride_s, step = self._choose_stride(), None
-        is_short = is_led and state.is_training and 2 * state.round_s < stride_s
+        if snapshot.leader is not None and planner.scenario.planner.policy != "full-first":
+            state.is_training = True  # A stride would discard the solve of an exact first round.
+        round_s = state.round_s or self.decision.outcome.round_s
+        is_short = is_led and state.is_training and 2 * round_s < stride_s
         if is_short and not needs_restoration(planner.scenario, snapshot):
             share = min(1 - self.progresses[-1], 1 / MIN_STRIDE_COUNT)
             limit = share * self.decision.remaining_progress * self.slowdown
@@ -310,12 +320,12 @@ class Rollout:
         stride_s = max(stride_s, ELAPSED_SHARE * min(self._stride_ratio, 1) * elapsed_s)
         # The steps must last to the end, even if each has a solve.
         remaining_s = max(self._estimate_s - elapsed_s, elapsed_s / 2)
+        is_moving = planner.strategy.may_move(self._state) or self._state.path.stock_count
         min_stride_s = (
-            2
+            (1 + (self._solve_work if is_moving else 1))
             * remaining_s
             / max(self._count_spare_steps(), min(self._max_work, self._max_step_count) / 4)
         )
-        is_moving = planner.strategy.may_move(self._state) or self._state.path.stock_count
         if is_moving and self._state.next_solve_s <= time_s:
             # Tiles count only from the end of their stride, and the first are worth the most.
             stride_s = min(stride_s, max(elapsed_s, stride_s / 4))
@@ -343,7 +353,7 @@ class Rollout:
         self._record_progress(progress / self.decision.remaining_progress)
         weight = 1.0 if schedule.recipe else IDLE_STEP_WEIGHT
         if len(schedule.transfers):  # A stock is routed without a linear program.
-            weight += 0.25 if self._state.path.stock_count else 1.0
+            weight += 0.25 if self._state.path.stock_count else self._solve_work
         self._step_count += min(weight, 1)
         satellite_s = (schedule.deadline_s - schedule.start_s) * len(step.sample_totals)
         self.work += weight * (1 + satellite_s / STEP_SATELLITE_SECONDS)

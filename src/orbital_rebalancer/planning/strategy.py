@@ -33,6 +33,7 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -143,15 +144,17 @@ class Strategy:
         stages = self.stages[self.stages.index(state.stage_progress.stage) :]
         return [self.get_option(state.decision.action, stage).demand.cost for stage in stages]
 
-    def charge_planning(self, is_in_orbit: bool, measured_s: float = 0.0) -> float:
-        """Return the mission time of a search or solve that took measured_s of wall-clock time."""
-        planning_s = self.scenario.planner.planning_s
-        planning_s = measured_s if planning_s == "measured" else planning_s
+    def charge_planning(
+        self, is_in_orbit: bool, measured_s: float = 0.0, is_search: bool = False
+    ) -> float:
+        """Return the mission time of a solve or search that took measured_s of wall-clock time."""
+        charge = compute_planning_charge(self.scenario.planner, self.initial_counts.size)
+        planning_s = (charge.search_s if is_search else charge.solve_s) if charge else measured_s
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
     def charge_search(self, state: PlannerState, is_in_orbit: bool) -> float:
         """Return the mission time of the last search."""
-        return self.charge_planning(is_in_orbit, state.search_wall_s or 0.0)
+        return self.charge_planning(is_in_orbit, state.search_wall_s or 0.0, True)
 
     def compute_ready_time(self, snapshot: PlannerInput, state: PlannerState) -> float:
         """Return when the leader can first act on state.decision."""
@@ -222,7 +225,8 @@ class Strategy:
             state.missed_progress,
             dict(self.baseline_targets),
             self.charge_planning(is_in_orbit),
-            is_search_blocking(snapshot, state, is_in_orbit) * self.charge_planning(False),
+            is_search_blocking(snapshot, state, is_in_orbit)
+            * self.charge_planning(False, 0.0, True),
             state.overrun,
         )
 

@@ -488,9 +488,12 @@ class PlannerSettings(Section, frozen=True):
         ),
     ] = "planned"
     planning_s: Annotated[
-        NonNegative | Literal["measured"],
-        describe_key('Mission time charged per search or solve. "measured" is not reproducible.'),
-    ] = 1.0
+        NonNegative | Literal["auto", "measured"],
+        describe_key(
+            'Mission time charged per search or solve. "auto" follows the satellites and classes. '
+            '"measured" is not reproducible.'
+        ),
+    ] = "auto"
     predictor: Annotated[str, describe_key('"builtin" or "package.module:name".')] = "builtin"
     pilot: Annotated[
         bool,

@@ -28,6 +28,7 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.exchange import SESSION, Exchange
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
 from orbital_rebalancer.scenario.schema import Scenario
 
 EPOCH_S = 30.0
@@ -61,8 +62,8 @@ class TransferScheduler:
         """Return an epoch if it has tiles to send or to confirm, and when to call again."""
         world, start_s, next_s = self._world, snapshot.time_s, snapshot.time_s + EPOCH_S
         open_rows, demand = snapshot.open_transfers.rows, self._compute_demand(snapshot)
-        planning_s = self._scenario.planner.planning_s
-        planning_s = 0.0 if demand is None or planning_s == "measured" else planning_s
+        charge = compute_planning_charge(self._scenario.planner, snapshot.held_counts.size)
+        planning_s = charge.solve_s if charge and demand is not None else 0.0
         end_s = min(self._scenario.training.horizon_s, world.contacts.end_s)
         has_work = demand or len(open_rows) or snapshot.missing_counts.any()
         if not has_work or next_s + planning_s >= end_s:

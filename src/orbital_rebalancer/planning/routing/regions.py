@@ -18,9 +18,8 @@ from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.reservations import TileCosts
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.routing.supply_demand import build_supply_and_demand
+from orbital_rebalancer.scenario.planning_charge import MAX_REGION_CELL_COUNT
 
-MAX_REGION_CELL_COUNT = 60_000
-"""Bound on the satellites x requested classes of one solve."""
 DEMAND_FIELDS = "request_counts", "request_gains_s", "offer_counts", "offer_losses_s"
 
 
