@@ -37,6 +37,10 @@ EDITS = []
 expect_code = partial(register_edit, EDITS)
 CODES_TESTED_SEPARATELY = {
     "action-during-outage",
+    "capture-dropped",
+    "capture-unscheduled",
+    "tile-captured-twice",
+    "trained-before-capture",
     "fault-mismatch",
     "wrong-training-charge",
     "summary-mismatch",

@@ -31,6 +31,7 @@ BURSTS = {
     "faults.satellite_outage_share": 0.05,
     "faults.burst_s": 30,
 }
+CAPTURE = {"data.capture_duration_s": 300, "data.storage_bytes": 7e8}
 NODE_FAULTS = [
     "2.5,crash,sat0;sat4,40",
     "60,pause,sat2,40",
@@ -84,6 +85,7 @@ CASES = {
         | {"training.target_accuracy": 0.9},
         [],
     ),
+    "capture": (CAPTURE | NO_ARCHIVE | {"training.horizon_s": 250}, NODE_FAULTS[:2] + DISK_FAULTS),
     "budget": (ORBIT_SETTINGS | {"training.energy_budget_wh": 15}, []),
     "batched_steps": (SMALL_STEPS | {"training.samples_per_round": 1}, []),
     "batched_steps_with_faults": (
@@ -121,6 +123,7 @@ KILL_CASES = {
     "disk_faults": (NO_ARCHIVE, DISK_FAULTS, 90),
     "random_faults": (RANDOM_FAULTS, [], 90),
     "orbit": (ORBIT_SETTINGS | {"training.horizon_s": 200}, ORBIT_FAULTS, 250),
+    "capture": (CAPTURE | NO_ARCHIVE, NODE_FAULTS[:2] + DISK_FAULTS, 90),
     "true_world": (WEAK_BATTERIES | BURSTS, WORLD_FAULTS, 90),
 }
 """By name, the settings, the rows of the fault schedule, and the deliveries between two kills."""

@@ -20,7 +20,7 @@ class CaptureCheck:
     def __init__(self, record: CaptureRecord, log: LogReplay, tree: EpochTree) -> None:
         self._record, self._tree, counts = record, tree, record.schedule.label_counts
         self._stops = counts.T.cumsum().reshape(counts.T.shape).T
-        self._firsts = self._stops - counts
+        self._firsts, self._final_epoch = self._stops - counts, log.head.base_epoch
         self._reports: dict[int, list[tuple[Commit, CaptureReport]]] = defaultdict(list)
         for commit in filter(None, (epoch.commit for epoch in log.epochs)):
             for report in commit.captures or ():
@@ -62,16 +62,17 @@ class CaptureCheck:
             earlier_ids = tile_ids[: first_number if others.size else 0]
             is_repeated = (others.searchsorted(earlier_ids, "right") % 2).any()
             skipped_count = stop_number - first_number - count_tiles(tiles) - missed_count
+            # A fork that has fallen behind may ask again for tiles that are handed off and deleted.
+            is_excused = may_skip or not self._tree.is_ancestor(commit.epoch, self._final_epoch)
             subject = f"epoch {commit.epoch}: satellite {satellite}"
+            is_unexplained = missed_count > 0 and not may_miss
             if is_repeated or find_repeated(tiles) or stop_number <= first_number:
                 message = f"{subject} captures some of {format_tiles(tiles)} for the second time"
                 findings.add_violation("tile-captured-twice", message)
             elif others.size or stop_number > times_s.searchsorted(commit.time_s, "right"):
                 message = f"{subject} reports captures that are not due by {commit.time_s:g} s"
                 findings.add_violation("capture-unscheduled", message)
-            elif (
-                skipped_count < 0 or bool(skipped_count) > may_skip or bool(missed_count) > may_miss
-            ):
+            elif skipped_count < 0 or (skipped_count and not is_excused) or is_unexplained:
                 message = f"{subject} skips {skipped_count} and misses {missed_count} captures"
                 findings.add_violation("capture-dropped", f"{message} without a cause")
             if not commit.reported[satellite]:

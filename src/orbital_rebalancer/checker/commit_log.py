@@ -74,6 +74,7 @@ class LogReplay:
         self.genesis = genesis
         self.satellite_count = len(genesis.initial_counts)
         self.class_offsets: list[int] = [0, *genesis.initial_counts.sum(axis=0).cumsum().tolist()]
+        self.class_offsets = list(genesis.class_offsets or self.class_offsets)
         self.states: dict[bytes, ChainState] = {}
         """By the SHA-256 of the entry, in log order."""
         self.head = ChainState()

@@ -12,7 +12,8 @@ _CODES = {
     "receipt-before-sync stored-twice delete-before-commit deleted-owned-tile tile-lost "
     "unexplained-loss-report final-store-incomplete checksum-sum-mismatch "
     "delete-before-release deleted-last-copy storage-exceeded restored-without-archive "
-    "stored-other-bytes removed-unreleased-tile deleted-absent-tile",
+    "stored-other-bytes removed-unreleased-tile deleted-absent-tile "
+    "tile-captured-twice capture-unscheduled capture-dropped",
     "P2": "log-malformed broken-hash-chain entry-out-of-order stale-term-entry election-mismatch "
     "appended-entry-lost version-not-consecutive time-not-increasing published-before-durable "
     "wrong-base-model wrong-server-step tensor-file-lost target-not-met wrong-broadcast "
@@ -20,7 +21,7 @@ _CODES = {
     "commit-before-arrival",
     "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
-    "contribution-not-sent",
+    "trained-before-capture contribution-not-sent",
     "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat "
     "budget-exceeded unmetered-debit",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "

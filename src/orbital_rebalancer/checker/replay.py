@@ -16,6 +16,7 @@ from orbital_rebalancer.base.spool import Spool, SpooledTable, concatenate_rows
 from orbital_rebalancer.checker.budget import BudgetCheck
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.bursts import BurstCheck
+from orbital_rebalancer.checker.captures import CaptureCheck
 from orbital_rebalancer.checker.charges import (
     check_ground_times,
     compute_nominal_ratio,
@@ -83,6 +84,8 @@ class Replay:
         self._ownership = ownership
         self._history = history
         self._findings = findings
+        record = world.captures
+        self._captures = CaptureCheck(record, log, ownership.tree) if record else None
         _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
         self._spool, self._max_worker_count = spool, max_worker_count
         self._rates = rates = RecordedRates(log, history)
@@ -155,7 +158,10 @@ class Replay:
         if log.genesis.has_archive and not self._scenario.ground.archive:
             message = "the Genesis entry has an archive, but ground.archive is false"
             findings.add_violation("restored-without-archive", message)
-        check_checksum_sums(log, history, stores, findings)
+        if self._captures:
+            self._captures.check_pixels(stores, findings)
+        else:
+            check_checksum_sums(log, history, stores, findings)
         if (budget_wh := self._scenario.training.energy_budget_wh) is not None:
             budget.check_total(total.debited_wh, budget_wh)
         return total
@@ -218,6 +224,7 @@ class Replay:
             self._leases,
             has_faults,
             self._scenario.training.preinstalled,
+            self._captures,
         )
         end_s, summaries = self._mission_time_s, []
         for satellite in satellites:

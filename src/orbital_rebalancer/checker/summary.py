@@ -12,6 +12,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.spool import ALL_KEYS
+from orbital_rebalancer.checker.captures import count_captures
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
@@ -24,6 +25,7 @@ from orbital_rebalancer.checker.fault_counts import (
 )
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.log import Commit, Succession
@@ -124,6 +126,8 @@ def _bound_fault_counts(
         amendment_count += state.attempt  # a standby may commit without its leader's amendment
         suspects, silent = commit.get_suspects(), commit.silent
         has_lost[commit.lost["satellite"]] = True
+        for report in commit.captures or ():
+            owned_counts[report.satellite] += count_tiles(report.tiles)
         sizes = (commit.handoffs["stop"] - commit.handoffs["first"]).tolist()
         for transfer_id, size in zip(commit.get_handoff_ids().tolist(), sizes, strict=True):
             opening_epoch, row = divmod(transfer_id, 1 << ROW_BITS)
@@ -339,7 +343,7 @@ def check_summary(
             int(outcome.contributions["sample_count"].sum()) for outcome in rounds
         ),
         "satellite_count": log.satellite_count,
-        "tile_count": log.class_offsets[-1],
+        **(count_captures(log) or {"tile_count": log.class_offsets[-1]}),
         "moved_tile_count": moved_tile_count,
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),

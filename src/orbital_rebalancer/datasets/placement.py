@@ -49,8 +49,6 @@ def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dat
         times_s = draw_capture_times(counts, duration_s, scenario.seed)
     if times_s is None:
         return dataset, counts
-    if times_s.size:
-        raise InputError("data.capture_duration_s or capture_time_s is not supported yet.")
     policy = scenario.planner.policy
     if policy == "free" or policy.startswith(TABLE_PREFIX):
         raise InputError(

@@ -572,7 +572,10 @@ class Planner:
             if snapshot.leader is not None and state.path.stock_count:
                 # A member's few tiles are a changing part of the leader's stock.
                 distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
-                progress = state.progress.progress  # The job will not end on these tiles.
+                if (
+                    not training.has_fixed_duration
+                ):  # Its model soon learns what the stock supports.
+                    progress = state.progress.progress  # The job will not end on these tiles.
             predictor = bind_regions(
                 option.predictor, snapshot.held_counts, state.decision.turnover
             )

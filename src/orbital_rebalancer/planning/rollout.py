@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.capture import expect_captures
 from orbital_rebalancer.planning.cost_model import count_checkpoint_bits
 from orbital_rebalancer.planning.leadership import MAX_SLOT_COUNT, needs_restoration
 from orbital_rebalancer.planning.planner_state import PlannerState
@@ -346,6 +347,7 @@ class Rollout:
         self.progresses = [value / self.slowdown for value in shares]
 
     def _record_step(self, step: Step) -> None:
+        step = step._replace(end=expect_captures(self.planner, step.end, step.end.time_s))
         schedule, self._state = step.schedule, self.planner.restore_state(step.end)
         progress = self._state.progress.progress - self._start_progress
         self.steps.append(step)

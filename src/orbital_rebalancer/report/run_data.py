@@ -89,6 +89,7 @@ class RunData:
     parcel_hops: RecordArray
     """In the order of their start times. Each counts for the epoch in which it starts."""
     initial_counts: IntArray
+    """If the tiles are captured, those that each satellite has reported."""
     """Tiles held, as [satellite, class]."""
     final_counts: IntArray
     """After the last commit, without the missing tiles."""
@@ -152,6 +153,7 @@ def read_run(directory: RunDirectory) -> RunData:
     ownership, end_s = log_summary.find_missing_tiles().ownership, _get_end_time(summary)
     tiles = account.tiles.compute_totals(log_summary.final.ownership, ownership)
     contacts = read_contacts(directory)
+    captures = log_summary.final.captures
     return RunData(
         scenario=reader.scenario,
         summary=summary,
@@ -164,7 +166,7 @@ def read_run(directory: RunDirectory) -> RunData:
         contacts=contacts[(contacts["start_s"] < end_s) & (contacts["end_s"] > 0)],
         link_totals=sum_link_columns([link_totals, link_series.compute_last_columns(end_s)]),
         parcel_hops=link_series.parcel_hops,
-        initial_counts=genesis.initial_counts,
+        initial_counts=captures.label_counts if captures else genesis.initial_counts,
         final_counts=ownership.counts[0],
         ground_counts=ownership.ground_counts,
         tiles=tiles,
