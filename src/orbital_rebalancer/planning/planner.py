@@ -500,6 +500,8 @@ class Planner:
             return True
         elif self._training.has_recall_target and _is_at_class_limit(snapshot, state, draft):
             return True  # Further rounds would use up the cheap stages, and suppress that class.
+        if self._training.has_fixed_duration and is_sampled.all():
+            return False  # Without a target, the predicted rounds exaggerate the lack of tiles.
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
         if rounds > MAX_REACHABLE_ROUND_COUNT:

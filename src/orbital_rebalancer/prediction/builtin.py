@@ -6,7 +6,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.prediction import formula
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.prediction.coverage import Holdings, RegionMap
+from orbital_rebalancer.prediction.coverage import Holdings, RegionMap, build_region_map
 from orbital_rebalancer.prediction.defaults import (
     GENERIC_ERROR_MODEL,
     ErrorModel,
@@ -80,5 +80,7 @@ def build_builtin_predictor(
         get_step_sample_count(recipe),
         error_model,
         has_recall_target=scenario.training.has_recall_target,
-        region_map=RegionMap(profile.regions, layout.class_count) if profile.regions else None,
+        region_map=build_region_map(profile.regions, layout.class_count)
+        if profile.regions
+        else None,
     )

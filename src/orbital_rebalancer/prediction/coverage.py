@@ -7,8 +7,10 @@ The counts do not say which tiles have moved where. A satellite is assumed to ho
 to its initial count, and all further ones to be an even mixture of the tiles that others lack.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from scipy.sparse import csr_array
 
@@ -61,6 +63,16 @@ class RegionMap:
         moved_mixes += self.fleet_mixes * ~moved_mixes.any(1, keepdims=True)
         received_counts = np.asarray(held_counts - own_counts, np.float64)
         return Holdings(self, own_counts, received_counts, moved_mixes, turnover)
+
+
+def build_region_map(regions: TileRegions, class_count: int) -> RegionMap:
+    """Return the map that all predictors of a planner share."""
+    return _decode_region_map(msgspec.msgpack.encode(regions), class_count)
+
+
+@lru_cache(maxsize=1)
+def _decode_region_map(regions: bytes, class_count: int) -> RegionMap:
+    return RegionMap(msgspec.msgpack.decode(regions, type=TileRegions), class_count)
 
 
 class Holdings(NamedTuple):
