@@ -10,9 +10,10 @@ import msgspec
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
+from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.log import Commit, decode_log_record
-from orbital_rebalancer.runs import cluster_run
+from orbital_rebalancer.runs import cluster_run, log_compaction
 from orbital_rebalancer.runtime import cluster
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
@@ -22,6 +23,8 @@ _schedule_epoch = Planner.schedule_epoch
 _write_forecast = cluster_run.write_forecast
 _run_hop = TimeService._run_hop
 _execute_effect = LeaderExecutor.execute_effect
+_observe_epoch = log_compaction.LogCompactor.observe_epoch
+_add_entry = GroundLog.add_entry
 _hand_over_history = cluster.hand_over_history
 
 
@@ -83,6 +86,23 @@ def write_gated_forecast(*arguments):
     _write_forecast(*arguments)
 
 
+def observe_epoch_and_wait(self, epoch):
+    """Each compaction ends before the launcher publishes its epoch."""
+    _observe_epoch(self, epoch)
+    if self._task is not None:
+        assert self._task.wait_for_outcome() == b""
+
+
+def add_entry_after_snapshot(self, entry, payload):
+    assert self.entry_count, "the whole log is replayed"
+    _add_entry(self, entry, payload)
+
+
+if "COMPACTION_EPOCHS" in os.environ:
+    log_compaction.compute_interval_epochs = lambda _: int(os.environ["COMPACTION_EPOCHS"])
+    log_compaction.LogCompactor.observe_epoch = observe_epoch_and_wait
+if "IS_SNAPSHOT_REQUIRED" in os.environ:
+    GroundLog.add_entry = add_entry_after_snapshot
 if "IS_FORECAST_GATED" in os.environ:
     cluster_run.write_forecast = write_gated_forecast
 if "HANDOVER_GATE_FILE" in os.environ:

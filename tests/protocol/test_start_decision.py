@@ -16,6 +16,7 @@ from orbital_rebalancer.protocol.start_state import (
     Decision,
     End,
     Exit,
+    FetchArchive,
     Fork,
     HandOver,
     Join,
@@ -148,7 +149,12 @@ MEMBERSHIP_ROWS = {
     ),
     "empty host without etcd": (build_empty_host(1), UNREACHABLE, LAUNCH, reasons.UNREACHABLE),
 }
+TRIMMED = build_log(20, is_archive_current=False, hash_at_position=b"unknown")
+FETCH_ARCHIVE = FetchArchive(Wait(reasons.ARCHIVE, reasons.NOT_ARCHIVED))
 CONFLICT_ROWS = {
+    "old disk fetches the trimmed entries": (build_host(1), TRIMMED, RESUME, FETCH_ARCHIVE),
+    "old host 0 fetches them before it ends": (build_host(0), TRIMMED, FINISH, FETCH_ARCHIVE),
+    "another job fetches none": (build_host(1, job_id="x"), TRIMMED, RESUME, reasons.OTHER_JOB),
     "log of another run": (build_single_host(), build_log(run_id="other"), RESUME, "another job"),
     "log has rolled back": (build_host(1, 11), OPEN, RESUME, "has seen 11"),
     "log has diverged": (build_host(1), build_log(hash_at_position=b"x"), RESUME, "another entry"),
@@ -411,6 +417,7 @@ def list_logs():
     ):
         yield build_deleted_log(10, outcome, limits=limits)
         yield build_log(10, outcome, limits, has_leader=True)
+        yield build_log(10, outcome, limits, is_archive_current=False)
         for enrollment in "pending", "granted", "denied":
             yield build_log(10, outcome, limits, enrollment=enrollment)
 
@@ -424,6 +431,8 @@ def assert_invariants(position, log, command, decision):
         assert is_stored or (isinstance(decision, Join) and log.storage == "new")
         assert log.hash_at_position != b"x" or not position.length
         assert is_open != isinstance(decision, Reopen)
+    if isinstance(decision, CatchUp | Reopen | SetLimits | Join | End | HandOver | Publish):
+        assert log.is_archive_current
     if isinstance(decision, Join | End | Publish) and is_stored:
         assert decision.limits == log.head.limits[-1]
     if isinstance(decision, Reopen | SetLimits):

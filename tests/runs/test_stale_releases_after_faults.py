@@ -8,7 +8,7 @@ from protocol.test_last_copies import RECEIVER, build_move
 
 from orbital_rebalancer.records.history import DiskDamaged, FaultInjected, Recovered
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.stale_releases import _list_copied_tiles
+from orbital_rebalancer.runs.stale_releases import ReleaseReplay, _list_copied_tiles
 
 
 @pytest.mark.parametrize("has_recovered", [False, True])
@@ -31,6 +31,7 @@ def test_only_the_damage_of_an_unreported_fault_is_exempt(tmp_path, has_recovere
         contents = {"empty": b"[]", "complete": msgspec.json.encode(move.tiles), "corrupt": b"["}
         path.write_bytes(contents[record])
     log = SimpleNamespace(directory=directory, satellites=range(4))
-    tiles = _list_copied_tiles(log, (entry.payload for entry in cluster.log.read_entries()))
+    replay = ReleaseReplay().add_payloads(entry.payload for entry in cluster.log.read_entries())
+    tiles = _list_copied_tiles(log, replay)
     recovered = spared if has_recovered else []
     assert tiles.get(RECEIVER, []) == (recovered if record == "empty" else move.tiles)

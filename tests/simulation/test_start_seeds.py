@@ -9,14 +9,15 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.protocol import start_decision
 from orbital_rebalancer.records.log_head import LogHead
-from orbital_rebalancer.runs import host_start, start_reader, stopping_limits
+from orbital_rebalancer.runs import host_start, start_reader, stopped_log, stopping_limits
 from orbital_rebalancer.runtime import log_monitor
-from orbital_rebalancer.simulation.starts import actions, scheduler
+from orbital_rebalancer.simulation.starts import actions, launcher, scheduler
 from orbital_rebalancer.simulation.starts.seed import (
     FIRST_START_SEED,
     REAL_SEED_STRIDE,
     run_start_seed,
 )
+from orbital_rebalancer.storage import log_archive
 
 RECORDED_SEEDS = [
     seed for seed in range(FIRST_START_SEED, FIRST_START_SEED + 1000) if seed % REAL_SEED_STRIDE
@@ -32,6 +33,7 @@ def test_recorded_seeds_pass_and_reach_every_step():
     assert {result.seed: result.failures for result in results if result.failures} == {}
     coverage = sum((result.coverage for result in results), Counter())
     steps = "Create Adopt CatchUp Fork Restore Reopen SetLimits Join End Publish HandOver Exit Wait"
+    steps += " FetchArchive"
     assert [name for name in steps.split() if not coverage[f"decision.{name}"]] == []
 
 
@@ -127,6 +129,26 @@ def never_restore_log(patch):
     patch.setattr(host_start.HostStart, "restore_log", do_nothing)
 
 
+def trim_without_the_other_hosts(patch):
+    select_actions(patch, "stop_hosts", "resume_hosts")
+    patch.setattr(launcher, "COMPACTION_PROBABILITIES", [0.5])
+    original = log_archive.archive_entries
+    patch.setattr(log_archive, "_read_lengths", lambda log: {})
+    patch.setattr(
+        log_archive,
+        "archive_entries",
+        lambda log, *rest: (original(log, *rest), log.trim_entries(rest[-1] - 1, {})),
+    )
+
+
+def join_without_archive(patch):
+    select_actions(patch, "empty_host", "extend_horizon")
+    patch.setattr(launcher, "COMPACTION_PROBABILITIES", [1.0])
+    patch.setattr(log_archive, "is_archive_current", lambda log: True)
+    patch.setattr(log_archive, "exchange_entries", do_nothing)
+    patch.setattr(stopped_log.StoppedLog, "verify_log", do_nothing)
+
+
 @pytest.mark.parametrize(
     ("apply_bug", "expected_text"),
     [
@@ -141,6 +163,8 @@ def never_restore_log(patch):
         (keep_directory_of_refused_launch, "refusal: scenario.toml has changed"),
         (grant_no_enrollment, "completion: host"),
         (never_restore_log, "livelock"),
+        (trim_without_the_other_hosts, "entries leave, but hosts had"),
+        (join_without_archive, "trimming: a host without the trimmed entries"),
     ],
 )
 def test_oracle_reports_seeded_bug(monkeypatch, apply_bug, expected_text):

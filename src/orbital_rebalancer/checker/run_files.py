@@ -181,8 +181,9 @@ def open_log(
     directory: RunDirectory,
     on_damage: Callable[[int], None] | None = None,
     is_reversed: bool = False,
+    first_index: int = 0,
 ) -> Iterator[tuple[Iterator[Entry], list[Term]]]:
-    """Yield a stream of the SQLite log's entries, and its terms.
+    """Yield a stream of the SQLite log's entries from first_index on, and its terms.
 
     on_damage gets the index of each entry that fails its checksum. The default raises InputError.
     """
@@ -191,7 +192,8 @@ def open_log(
     with translate_errors(path), _connect_read_only(path) as connection:
         terms, query = _inspect_log_tables(connection)
         order = "ORDER BY entry_index DESC" if is_reversed else "ORDER BY entry_index"
-        rows = connection.execute(f"{query} {order}") if query else ()
+        selection = f"WHERE entry_index >= {first_index}" if first_index else ""
+        rows = connection.execute(f"{query} {selection} {order}") if query else ()
         yield _verify_rows(path, rows, on_damage), terms
 
 

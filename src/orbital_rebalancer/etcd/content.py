@@ -111,8 +111,7 @@ def find_damage(config: ClusterConfig, index: int) -> str | None:
                 endpoints, name, config.credentials, timeout_s=_REVISION_TIMEOUT_S, is_log_id=True
             )
             with closing(log):
-                for _ in log.read_entries():
-                    pass
+                log.verify_stored_entries()
     except LogCorruptError as error:
         return f"log {name!r}: {error}"
     return None

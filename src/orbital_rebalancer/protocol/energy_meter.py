@@ -7,6 +7,7 @@ budget. A Plan is its own charge. A Charge entry precedes each debit outside a p
 import math
 from collections.abc import Iterable
 
+from orbital_rebalancer.base.packed_map import PackedMap
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.spending import (
@@ -39,7 +40,7 @@ class EnergyMeter:
         """By epoch."""
         self._settlements: dict[bytes, tuple[int, float]] = {}
         """By the digest of a commit that nothing extends yet, its epoch and its energy_wh."""
-        self._charges_wh: dict[str, float] = {}
+        self._charges_wh = PackedMap[float](float)
         """By Charge.key."""
 
     def add_entry(self, entry: ChainEntry) -> None:

@@ -1,8 +1,10 @@
 """The commit log as one term's coordinator has replayed and extended it."""
 
 import hashlib
+from collections.abc import Iterable
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.packed_map import PackedMap
 from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import (
@@ -20,7 +22,7 @@ from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode_packed
-from orbital_rebalancer.records.facts import Fact, FactRecord, Limits
+from orbital_rebalancer.records.facts import Fact, Limits
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import (
@@ -35,9 +37,10 @@ from orbital_rebalancer.records.log import (
     Plan,
     upgrade_plan,
 )
+from orbital_rebalancer.records.log_fold import LogFold
 
 
-class GroundLog:
+class GroundLog(LogFold):
     """committed, stopping and server follow the committed chain. journal follows every fork."""
 
     def __init__(self, config: LeaderConfig, term: int) -> None:
@@ -50,14 +53,14 @@ class GroundLog:
         budget_wh = config.scenario.training.energy_budget_wh
         self.meter = None if budget_wh is None else EnergyMeter(config.energy, budget_wh)
         self._commit_clock_s = config.read_clock_s()
-        self.facts: list[FactRecord] = []
         self._faults = FaultSet()
         self.entry_count = 0
         self.head: ChainRecord | None = None
         self.head_hash = self._base_hash = b""
-        self.base_hashes = {0: b""}
+        self.base_hashes = PackedMap[bytes | None](bytes)
         """Per epoch that the ground led, the hash prefix of the entry that its plan builds on."""
-        self.digests: set[bytes] = set()
+        self.base_hashes[0] = b""
+        self.digests = PackedMap[None](None)
         """Of the committed chain."""
         self.open_plans: list[tuple[Plan, bytes]] = []
         """The committed plans without a commit, and their ids."""
@@ -73,10 +76,18 @@ class GroundLog:
         self.deferred_outage_s = 0.0
         """That of the last Commit, unless a Lease follows it."""
 
+    def _list_state(self) -> list[tuple[object, Iterable[str]]]:
+        others = {"_config", "_term", "_commit_clock_s", "stopping", "server", "meter"}
+        return [
+            (self, vars(self).keys() - others),
+            (self.stopping, vars(self.stopping).keys() - {"_scenario", "_settings"}),
+            (self.server, VersionStore.REPLAYED_ATTRIBUTES),
+            *([(self.meter, vars(self.meter).keys() - {"_energy"})] if self.meter else []),
+        ]
+
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
         if isinstance(entry.record, Fact):
-            self.facts.append(entry.record)
             self._faults.add_fact(entry.record)
             if self._faults.unscheduled:
                 self.stopping.note_unscheduled_fault()
@@ -106,7 +117,7 @@ class GroundLog:
 
     def _apply_link(self, record: ChainRecord, digest: bytes) -> None:
         self.head, self.head_hash, prefix = record, digest, digest[:HASH_PREFIX_BYTES]
-        self.digests.add(digest)
+        self.digests[digest] = None
         is_suspension = isinstance(record, Continuation) and not record.polls_satellites
         self.suspended_finish = self.finish if is_suspension else None
         if isinstance(record, Commit | Lease):

@@ -61,7 +61,6 @@ from orbital_rebalancer.protocol.tile_stream import (
 )
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
-from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.history import Elected, Rewound
 from orbital_rebalancer.records.log import (
     Commit,
@@ -98,6 +97,11 @@ class Leader:
         self._get_restoration_planner = cache(config.build_restoration_planner)
 
     @property
+    def log(self) -> GroundLog:
+        """Before run, a snapshot may replace the first entries."""
+        return self._log
+
+    @property
     def committed(self) -> CommittedState:
         return self._log.committed
 
@@ -107,8 +111,7 @@ class Leader:
 
     def run(self, payloads: Iterable[bytes]) -> Effects[Finish]:
         """Replay the log's payloads, complete its open epoch, and run to the end."""
-        for payload in payloads:
-            self._log.add_entry(decode_entry(payload), payload)
+        self._log.add_payloads(payloads)
         self._inherited_plan_ids = {plan_id for _, plan_id in self._log.open_plans}
         yield Record(Elected(self._term, self._log.entry_count))
         if self._log.entry_count == 0:
@@ -309,7 +312,8 @@ class Leader:
                 return  # the plan is charged, and an amendment collects what was computed
             yield Record(Rewound(*tag))
         round_header = self.server.build_round_header(outcome.plans[0].schedule, config.scenario)
-        base_hash = self._log.base_hashes[plan.epoch]
+        base_hash = self._log.base_hashes.get(plan.epoch, None)
+        assert base_hash is not None, "the ground leads this epoch"
         is_rewound = plan_id in self._inherited_plan_ids
         earlier_s = self.journal.deadline_s if is_rewound else self.journal.earlier_deadline_s
         header = build_header(
@@ -354,7 +358,7 @@ class Leader:
     def _verify_base_hashes(self, message: ReportMessage) -> None:
         self._fedbuff.add_report(message)
         for report in message.reports:
-            if self._log.base_hashes.get(report.previous_epoch) not in (
+            if self._log.base_hashes.get(report.previous_epoch, None) not in (
                 None,
                 report.previous_base_hash,
             ):

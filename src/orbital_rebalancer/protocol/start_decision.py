@@ -9,6 +9,7 @@ The decisions keep these invariants:
 - A host runs satellites only under the log's limits, and only if the log contains its position.
 - A directory takes part in a run that has begun only if it has done so before, or if a host that
   has the run has enrolled it. So a new launch never publishes or continues an earlier job.
+- A host takes no other step in a stored log until it has the entries that have left etcd.
 - Tiles are provisioned only for a "new" log, and a run is never "new" again.
 - A log is restored only from a mirror that holds every entry that the log ever had.
 """
@@ -23,6 +24,7 @@ from orbital_rebalancer.protocol.start_state import (
     Decision,
     End,
     Exit,
+    FetchArchive,
     Fork,
     HandOver,
     Join,
@@ -41,6 +43,7 @@ from orbital_rebalancer.records.log_head import LogHead
 HOST_ZERO = "host 0 to start or reopen the job"
 ENROLLMENT = "a host that has the job's files"
 NEW_LIMITS = "`resume --set` on another host to log the same limits"
+ARCHIVE = "another host to return the entries that have left etcd"
 
 OTHER_JOB = Refuse(
     "input",
@@ -77,6 +80,11 @@ NOT_ENROLLED = Refuse(
     "stalled",
     "the job has begun, and no host that has its files ran within cluster.stall_timeout_s.",
 )
+NOT_ARCHIVED = Refuse(
+    "stalled",
+    "the directory lacks the entries of the commit log that have left etcd, and no host that has "
+    "them ran within cluster.stall_timeout_s. Run `resume` on another host, and repeat it here.",
+)
 UNREACHABLE = Refuse("stalled", "the commit log is unreachable.")
 NOT_RESTORED = Refuse(
     "violation",
@@ -100,6 +108,8 @@ def decide_start(position: Position, log: LogState, command: Command) -> Decisio
         return decision
     if refusal := _find_conflict(position, log):
         return refusal
+    if not log.is_archive_current:
+        return FetchArchive(Wait(ARCHIVE, NOT_ARCHIVED))
     if position.host_index == 0 and (step := _find_log_repair(position, log)):
         return step
     if log.storage == "stored" and log.head.outcome is None:
@@ -180,7 +190,7 @@ def _find_conflict(position: Position, log: LogState) -> Refuse | None:
             "violation",
             f"the log has {log.head.length} entries, but the directory has seen {position.length}",
         )
-    if position.head_hash not in (b"", log.hash_at_position):
+    if log.is_archive_current and position.head_hash not in (b"", log.hash_at_position):
         return Refuse("violation", f"the directory has seen another entry {position.length - 1}")
     return None
 

@@ -57,6 +57,10 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True):
     """Whether a leader has appended to the log since the command started."""
     restored_entry_count: int = 0
     """Of a deleted log. It grows while host 0 copies its mirror back."""
+    is_archive_current: bool = True
+    """False if entries have left etcd that this directory lacks. hash_at_position is then empty."""
+    archived_entry_count: int = 0
+    """Over all hosts, once the log is trimmed. It grows while one of them fetches its archive."""
 
 
 class Command(msgspec.Struct, frozen=True):
@@ -82,6 +86,12 @@ class CatchUp(msgspec.Struct, frozen=True):
     """Host 0 extends its mirror to length entries, and fetches the files that hosts left for it."""
 
     length: int
+
+
+class FetchArchive(msgspec.Struct, frozen=True):
+    """Fetch the next entries that have left etcd from another host, or else take the step wait."""
+
+    wait: "Wait"
 
 
 class Fork(msgspec.Struct, frozen=True):
@@ -155,6 +165,7 @@ Decision = (
     Create
     | Adopt
     | CatchUp
+    | FetchArchive
     | Fork
     | Restore
     | Reopen

@@ -48,6 +48,9 @@ MAX_CACHED_EVALUATION_COUNT = 256
 class VersionStore(ModelServer):
     """Replaying the log reads no tensor. recover_state then loads the newest state alone."""
 
+    REPLAYED_ATTRIBUTES = "_versions", "_last_recipe", "exchange_files"
+    """Those that follow from the log, and so belong in a snapshot of it."""
+
     def __init__(
         self,
         config: ModelConfig,

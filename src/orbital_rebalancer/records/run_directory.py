@@ -71,6 +71,16 @@ class RunDirectory:
         return self.root / "commit-log.sqlite"
 
     @property
+    def snapshots(self) -> Path:
+        """Caches of replayed state (storage/log_snapshots.py)."""
+        return self.root / "snapshots"
+
+    @property
+    def log_archive(self) -> Path:
+        """On one of several hosts, the entries that may leave etcd (storage/log_archive.py)."""
+        return self.root / "log-archive" / "entries.sqlite"
+
+    @property
     def world(self) -> Path:
         """One WorldRecord."""
         return self.root / "world.msgpack"

@@ -24,6 +24,7 @@ from orbital_rebalancer.runs.forecasts import (
     write_forecast,
 )
 from orbital_rebalancer.runs.job_setup import PreparedJob
+from orbital_rebalancer.runs.log_compaction import LogCompactor
 from orbital_rebalancer.runs.outputs import write_json
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_intact_tiles
@@ -56,8 +57,11 @@ def run_cluster(
         )
     start_stage, provisioning_wall_s = contextlib.ExitStack(), 0.0
 
+    compactor = LogCompactor(job, log)
+
     def report_progress(progress: Progress) -> None:
         start_stage.close()
+        compactor.observe_epoch(progress.epoch)
         write_json(directory.progress, progress, is_durable=False)
         if on_progress is not None:
             on_progress(progress)
@@ -81,7 +85,11 @@ def run_cluster(
             stack.callback(tasks[0].close)
         write_inventory = partial(verify_stores, job, log.deployment, directory)
         try:
-            with enter_stage("Waiting for the next commit"), start_stage:
+            with (
+                enter_stage("Waiting for the next commit"),
+                start_stage,
+                contextlib.closing(compactor),
+            ):
                 start_stage.enter_context(enter_stage(description))
                 provisioning_wall_s = run_host(
                     job,

@@ -88,6 +88,7 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
             credentials,
             timeout_s=REQUEST_TIMEOUT_S,
             is_log_id=bool(identity.log_id),
+            archive_path=directory.log_archive,
         )
         with contextlib.closing(log):
             if not log.get_length():

@@ -83,7 +83,14 @@ def remove_summary(directory: RunDirectory) -> None:
 
 def discard_unstarted_state(directory: RunDirectory) -> None:
     """Remove what the launcher wrote for a run of which the directory has seen no entry."""
-    for path in directory.satellites, directory.history, directory.tensors, directory.injector:
+    for path in (
+        directory.satellites,
+        directory.history,
+        directory.tensors,
+        directory.injector,
+        directory.snapshots,
+        directory.log_archive.parent,
+    ):
         shutil.rmtree(path, ignore_errors=True)
     for path in (
         directory.root / GAUGE_FILE_NAME,

@@ -17,6 +17,7 @@ from orbital_rebalancer.protocol.start_state import (
     Command,
     Decision,
     Exit,
+    FetchArchive,
     LogState,
     Position,
     Refuse,
@@ -53,6 +54,7 @@ from orbital_rebalancer.runs.stopped_log import (
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
 from orbital_rebalancer.runtime.enrollment import request_enrollment, withdraw_enrollment
 from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
+from orbital_rebalancer.storage.commit_log import LogCorruptError
 
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
@@ -84,7 +86,9 @@ class HostStart:
         reader: StartReader,
     ) -> None:
         """identity is the content of run.json, or prepared.identity in a new directory."""
-        self._prepared, self._identity, self._log = prepared, identity, log
+        deployment = dataclasses.replace(log.deployment, code_hash=prepared.fingerprint.code)
+        self._prepared, self._identity = prepared, identity
+        self._log = dataclasses.replace(log, deployment=deployment)
         self._command, self._reader = command, reader
         self._directory = log.directory
         self._provisioning_wall_s: float | None = None
@@ -95,6 +99,8 @@ class HostStart:
         self._wait_start_s = 0.0
         self._expired_wait: Wait | None = None
         self._has_published_gauges = False
+        self._has_only_caught_up = False
+        """Whether the last step with an effect has copied the log."""
 
     def decide_step(self) -> Decision:
         if self._expired_wait is not None:
@@ -104,7 +110,8 @@ class HostStart:
         )
         self._has_published_gauges &= self._state.storage == "stored"
         step = decide_start(self._position, self._state, self._command)
-        if not isinstance(step, Wait | Reopen | SetLimits):
+        self._has_only_caught_up &= isinstance(step, Wait | Reopen | Refuse)
+        if not isinstance(step, Wait | FetchArchive | Reopen | SetLimits):
             self._wait_stage.close()
             self._wait_key = None
         return step
@@ -139,6 +146,20 @@ class HostStart:
     def catch_up(self, length: int) -> None:
         remove_summary(self._directory)
         self._log.update_mirror(length)
+        self._has_only_caught_up = True
+
+    def fetch_archive(self, step: FetchArchive) -> None:
+        def fetch_entries(log: "EtcdLog") -> None:
+            from orbital_rebalancer.storage.log_archive import exchange_entries
+
+            try:
+                exchange_entries(log, self._log.deployment.host_index)
+            except LogCorruptError as error:
+                if log.get_length():  # Otherwise host 0 has deleted the log meanwhile.
+                    raise build_violation(str(error)) from error
+
+        self._log.use_log(fetch_entries)
+        self.wait_for_change(step.wait)
 
     def fork_log(self) -> None:
         """The next decision fills the new log from the mirror."""
@@ -182,7 +203,7 @@ class HostStart:
             else Limits(limits=step.limits)
         )
         if log.append_record(record, head.length):
-            self._command = Command()
+            self._command, self._has_only_caught_up = Command(), False
 
     def _verify_limits(self, limits: StoppingLimits) -> bool:
         """Return False while a gauge is awaited. Raise InputError if limits are infeasible."""
@@ -234,11 +255,13 @@ class HostStart:
             self._summary = publish_host_summary(self._directory, host_index)
 
     def _announce_start(self, log: "EtcdLog") -> None:
+        from orbital_rebalancer.storage.log_archive import publish_archive_length
         from orbital_rebalancer.storage.run_registry import assign_name
 
         assign_name(log, self._log.deployment.run_name)
         if self._log.host_count > 1:
             withdraw_gauges(log, self._log.deployment.host_index)
+            publish_archive_length(log, self._log.deployment.host_index)
             head = self._state.head
             write_position(self._directory, SeenEntry(head.length, head.head_hash))
 
@@ -283,10 +306,18 @@ class HostStart:
     def wait_for_change(self, step: Wait) -> None:
         """Sleep for one poll. The timeout restarts whenever host 0 changes the log's state."""
         state, settings = self._state, self._log.scenario.cluster
-        is_member = self._position.is_enrolled and self._position.length > 0
+        is_member = (
+            self._position.is_enrolled and self._position.length > 0 and state.is_archive_current
+        )
         if is_member and self._command.limits and state.storage == "stored":
             self._publish_gauges()
-        key = step, state.storage, state.head.outcome, state.restored_entry_count
+        key = (
+            step,
+            state.storage,
+            state.head.outcome,
+            state.restored_entry_count,
+            state.archived_entry_count,
+        )
         if key != self._wait_key:
             self._wait_stage.close()
             self._wait_stage.enter_context(enter_stage(f"Waiting for {step.subject}"))
@@ -322,7 +353,7 @@ class HostStart:
                 with contextlib.suppress(InfeasibleError):
                     self._log.use_log(lambda log: withdraw_enrollment(log, request_id))
             return
-        self._command, self._expired_wait = Command(), None
+        self._command, self._expired_wait, is_copy = Command(), None, self._has_only_caught_up
         with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.
             step = self.decide_step()
             if isinstance(step, Exit) and step.deletes_log and self._log.is_on_etcd:
@@ -331,7 +362,8 @@ class HostStart:
             is_own_run = (
                 self._state.storage == "stored" and self._state.run_id == self._identity.run_id
             )
-            if was_empty and not (self._position.length or (has_tiles and is_own_run)):
+            has_entries = self._position.length and not (is_copy and is_own_run)
+            if was_empty and not (has_entries or (has_tiles and is_own_run)):
                 remove_unstarted_run(self._directory)
 
     def close(self) -> None:

@@ -1,6 +1,7 @@
 """Verifies a commit log before a command appends to it or publishes its results (P2)."""
 
 from collections.abc import Iterable, Iterator
+from typing import Self
 
 import msgspec
 
@@ -12,10 +13,12 @@ from orbital_rebalancer.checker.rollback import (
     describe_rollback,
 )
 from orbital_rebalancer.checker.run_files import open_log
-from orbital_rebalancer.records.chain import ChainResolver, decode_entry
+from orbital_rebalancer.records.chain import ChainEntry, ChainResolver
 from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Plan
+from orbital_rebalancer.records.log_fold import FoldState, LogFold
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import find_last_appends
+from orbital_rebalancer.storage.commit_log import LogEntry
 
 
 def collect_evidence(directory: RunDirectory) -> Evidence:
@@ -26,19 +29,32 @@ def collect_evidence(directory: RunDirectory) -> Evidence:
     return evidence
 
 
-def _replay_payloads(payloads: Iterable[bytes], job_id: str) -> LogPosition:
-    resolver, entry_count, model_version, epoch = ChainResolver(), 0, 0, 0
-    for payload in payloads:
+class VerifiedChain(LogFold):
+    """Raises InputError for another job's log, and ViolationError for a damaged one."""
+
+    def __init__(self, job_id: str) -> None:
+        self._job_id, self._resolver, self._position = job_id, ChainResolver(), LogPosition()
+
+    def import_state(self, state: FoldState) -> None:
+        job_id = self._job_id
+        super().import_state(state)
+        _require_job_id(self._job_id, job_id)
+
+    def add_payloads(self, payloads: Iterable[bytes]) -> Self:
         try:
-            entry = decode_entry(payload)
+            return super().add_payloads(payloads)
         except msgspec.DecodeError as error:
-            raise build_violation(f"entry {entry_count} is malformed: {error}") from error
+            index = self._position.entry_count
+            raise build_violation(f"entry {index} is malformed: {error}") from error
+
+    def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
+        entry_count, model_version, epoch = self._position
         if isinstance(entry.record, Plan):
             epoch = max(epoch, entry.record.epoch)
-        head_hash = resolver.head_hash
-        for record, digest in resolver.add_entry(entry):
+        head_hash = self._resolver.head_hash
+        for record, digest in self._resolver.add_entry(entry):
             if isinstance(record, Genesis):
-                _require_job_id(record, job_id)
+                _require_job_id(record.job_id, self._job_id)
             elif record.previous_hash != head_hash:
                 raise build_violation(f"entry {entry_count} breaks the hash chain")
             head_hash = digest
@@ -46,14 +62,20 @@ def _replay_payloads(payloads: Iterable[bytes], job_id: str) -> LogPosition:
                 model_version = record.model.version
             elif isinstance(record, Delivery) and record.checkpoints:
                 model_version = record.checkpoints[-1].model.version
-        entry_count += 1
-    return LogPosition(entry_count, model_version, epoch)
+        self._position = LogPosition(entry_count + 1, model_version, epoch)
+
+    def require_evidence(self, evidence: Evidence) -> None:
+        """Raise ViolationError if the log is older than a file of its run."""
+        if cause := describe_rollback(self._position, evidence):
+            if self._position.entry_count == 0:
+                cause = f"the commit log is empty, although the job has begun: {cause}"
+            raise build_violation(cause)
 
 
-def _require_job_id(genesis: Genesis, job_id: str) -> None:
-    if genesis.job_id != job_id:
+def _require_job_id(logged_id: str, job_id: str) -> None:
+    if logged_id != job_id:
         raise InputError(
-            f"the commit log belongs to another job: its job {genesis.job_id} and this job "
+            f"the commit log belongs to another job: its job {logged_id} and this job "
             f"{job_id} have different settings, inputs or user modules."
         )
 
@@ -69,21 +91,20 @@ def raise_entry_violation(index: int) -> None:
     raise build_violation(f"entry {index} does not match its checksum")
 
 
-def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> LogPosition:
+def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> None:
     """Raise InputError for another job's log, and ViolationError for a damaged or older one."""
-    position = _replay_payloads(payloads, job_id)
-    if cause := describe_rollback(position, evidence):
-        if position.entry_count == 0:
-            cause = f"the commit log is empty, although the job has begun: {cause}"
-        raise build_violation(cause)
-    return position
+    VerifiedChain(job_id).add_payloads(payloads).require_evidence(evidence)
+
+
+def read_stored_entries(directory: RunDirectory, first_index: int = 0) -> Iterator[LogEntry]:
+    """Yield the entries of the SQLite log, if there is one, without changing its files."""
+    if directory.commit_log.exists():
+        with open_log(directory, raise_entry_violation, first_index=first_index) as (entries, _):
+            yield from map(LogEntry._make, entries)
 
 
 def read_stored_payloads(directory: RunDirectory) -> Iterator[bytes]:
-    """Yield the payloads of the SQLite log, if there is one, without changing its files."""
-    if directory.commit_log.exists():
-        with open_log(directory, raise_entry_violation) as (entries, _):
-            yield from (payload for _, _, payload in entries)
+    return (entry.payload for entry in read_stored_entries(directory))
 
 
 def verify_finished_run(directory: RunDirectory, job_id: str) -> None:

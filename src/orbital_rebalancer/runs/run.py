@@ -78,6 +78,8 @@ def launch_host(
                     start.adopt_run(step)
                 case steps.CatchUp():
                     start.catch_up(step.length)
+                case steps.FetchArchive():
+                    start.fetch_archive(step)
                 case steps.Fork():
                     start.fork_log()
                 case steps.Restore():

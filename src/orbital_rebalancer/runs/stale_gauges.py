@@ -7,14 +7,47 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+
 from orbital_rebalancer.checker.run_files import list_history_files
+from orbital_rebalancer.records.chain import ChainEntry
 from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.history import Debited
-from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
+from orbital_rebalancer.records.log import Commit, Genesis, Plan, decode_log_record
+from orbital_rebalancer.records.log_fold import LogFold
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import list_debiting_satellites, read_debits
 from orbital_rebalancer.runtime.gauge_file import StoredGauge, read_stored_gauges, write_gauges
 from orbital_rebalancer.runtime.history_writer import get_start_id
+
+
+class DebitBounds(LogFold):
+    """Upper bounds of the times of _LoggedDebits. They spare most starts the replay for those."""
+
+    def __init__(self) -> None:
+        self._times_s, self._latest_s = np.empty(0), 0.0
+        self._start_s = 0.0
+        self._charges: dict[str, Charge] = {}
+        """By key, those at _latest_s, which do not count yet."""
+
+    def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
+        if isinstance(record := entry.record, Genesis):
+            self._times_s = np.zeros(len(record.levels_wh))
+        elif isinstance(record, Plan) and record.attempt == 0:
+            self._start_s = max(self._start_s, math.nextafter(record.schedule.start_s, math.inf))
+            self._latest_s = max(self._latest_s, record.schedule.start_s)
+        elif isinstance(record, Commit) and record.leader is not None:
+            np.maximum(self._times_s, self._start_s * record.reported, out=self._times_s)
+        elif isinstance(record, Charge):
+            self._charges[record.key], self._latest_s = record, max(self._latest_s, record.time_s)
+        for key in [key for key, item in self._charges.items() if item.time_s < self._latest_s]:
+            charge = self._charges.pop(key)
+            for satellite, *_ in charge.loads:
+                self._times_s[satellite] = max(self._times_s[satellite], charge.time_s)
+
+    def may_have_stale_gauge(self, directory: RunDirectory) -> bool:
+        slots = read_stored_gauges(directory.root) if len(self._times_s) else {}
+        return any(slot.gauge.time_s < self._times_s[key] for key, slot in slots.items())
 
 
 class _LoggedDebits(NamedTuple):
@@ -26,7 +59,8 @@ class _LoggedDebits(NamedTuple):
     """By satellite, for its last hop of a parcel or step of a standby."""
 
 
-def _replay_debits(payloads: Iterable[bytes], satellites: list[int]) -> _LoggedDebits:
+def _replay_debits(payloads: Iterable[bytes], gauges_s: dict[int, float]) -> _LoggedDebits:
+    """plan_times_s has only the plans after gauges_s, the times of the satellites' gauges."""
     debits, times_s, charges, latest_s = _LoggedDebits({}, {}), {}, {}, 0.0
     for record in map(decode_log_record, payloads):
         if isinstance(record, Plan) and record.attempt == 0:
@@ -34,8 +68,9 @@ def _replay_debits(payloads: Iterable[bytes], satellites: list[int]) -> _LoggedD
             times_s[record.epoch] = math.nextafter(schedule.start_s, schedule.deadline_s)
             latest_s = max(latest_s, schedule.start_s)
         elif isinstance(record, Commit) and record.leader is not None:
-            for satellite in filter(record.reported.__getitem__, satellites):
-                debits.plan_times_s[satellite, (record.epoch, 0)] = times_s[record.epoch]
+            for satellite in filter(record.reported.__getitem__, gauges_s):
+                if gauges_s[satellite] < times_s[record.epoch]:
+                    debits.plan_times_s[satellite, (record.epoch, 0)] = times_s[record.epoch]
         elif isinstance(record, Charge):
             charges[record.key], latest_s = record, max(latest_s, record.time_s)
     # A Charge precedes its debits, so the job may have stopped between the last ones and theirs.
@@ -69,8 +104,7 @@ def discard_stale_gauges(
     """
     slots = read_stored_gauges(directory.root)
     times_s = {satellite: slot.gauge.time_s for satellite, slot in slots.items()}
-    plan_times_s, charge_times_s = _replay_debits(payloads, list(slots))
-    later_keys = [key for key, time_s in plan_times_s.items() if times_s[key[0]] < time_s]
+    later_keys, charge_times_s = _replay_debits(payloads, times_s)
     recorded = read_debits(directory, Debited) if later_keys else {}
     stale = {
         satellite

@@ -4,9 +4,7 @@ A release of their other copies rests on a report from before the stop, and must
 """
 
 import tempfile
-from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,7 +18,7 @@ from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals
-from orbital_rebalancer.records.chain import ChainResolver, decode_entry
+from orbital_rebalancer.records.chain import ChainEntry, ChainResolver
 from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import (
     Commit,
@@ -31,6 +29,7 @@ from orbital_rebalancer.records.log import (
     Plan,
     Succession,
 )
+from orbital_rebalancer.records.log_fold import LogFold
 from orbital_rebalancer.runs.fault_history import read_injected_faults, read_undamaged_tiles
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import wait_for_result
@@ -38,32 +37,31 @@ from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS
 
 
-class _Replay(NamedTuple):
-    committed: CommittedState
-    report_times_s: FloatArray
-    """Per satellite, the start of the last epoch in which it reported all its losses."""
-    has_finished: bool
+class ReleaseReplay(LogFold):
+    """Follows the ground's chain. A leader in orbit releases only the copies that it records."""
 
+    def __init__(self) -> None:
+        self._resolver, self._plans = ChainResolver(), list[Plan]()
+        self.committed: CommittedState | None = None
+        self.report_times_s: FloatArray = np.empty(0)
+        """Per satellite, the start of the last epoch in which it reported all its losses."""
+        self.has_finished = False
 
-def _replay_log(payloads: Iterable[bytes]) -> _Replay | None:
-    """Follow the ground's chain. A leader in orbit releases only the copies that it records."""
-    resolver, plans, has_finished = ChainResolver(), [], False
-    committed, report_times_s = None, np.empty(0)
-    for entry in map(decode_entry, payloads):
+    def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         if not isinstance(entry.record, Fact):
-            has_finished = isinstance(entry.record, Finish | Continuation)
-        for record, _ in resolver.add_entry(entry):
+            self.has_finished = isinstance(entry.record, Finish | Continuation)
+        for record, _ in self._resolver.add_entry(entry):
             if isinstance(record, Genesis):
-                committed = CommittedState.from_genesis(record)
-                report_times_s = np.zeros(len(committed.silent))
+                self.committed = CommittedState.from_genesis(record)
+                self.report_times_s = np.zeros(len(self.committed.silent))
             elif isinstance(record, Plan):
-                plans.append(record)
-            elif committed and isinstance(record, Commit):
-                report_times_s[record.find_complete_reports()] = committed.time_s
-                committed, plans = committed.apply_commit(plans[0], record), []
-            elif committed and isinstance(record, Lease | Succession):
-                committed = committed.apply_change_of_leader(record)
-    return _Replay(committed, report_times_s, has_finished) if committed else None
+                self._plans.append(record)
+            elif self.committed and isinstance(record, Commit):
+                self.report_times_s[record.find_complete_reports()] = self.committed.time_s
+                self.committed = self.committed.apply_commit(self._plans[0], record)
+                self._plans = []
+            elif self.committed and isinstance(record, Lease | Succession):
+                self.committed = self.committed.apply_change_of_leader(record)
 
 
 def list_intact_tiles(job: Job, satellite: int, directory: Path) -> Ranges:
@@ -88,9 +86,9 @@ def _read_intact_tiles(log: StoppedLog, satellite: int, default: Ranges) -> Rang
         return default
 
 
-def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, Ranges]:
+def _list_copied_tiles(log: StoppedLog, replay: ReleaseReplay) -> dict[int, Ranges]:
     """Return, by owner on this host, the tiles that have a second copy and are not missing."""
-    if (replay := _replay_log(payloads)) is None:
+    if replay.committed is None:
         return {}
     ownership, retained = replay.committed.ownership, replay.committed.retained
     owners = set(np.flatnonzero(find_new_owners(ownership, retained)).tolist())
@@ -145,14 +143,14 @@ def find_stale_releases(job: Job, log: StoppedLog) -> Ranges:
     with tempfile.TemporaryDirectory() as name:  # the results of child processes may be long
         expected_path, absent_path = Path(name, "expected"), Path(name, "absent")
 
-        def write_expected(payloads: Iterable[bytes]) -> None:
-            expected_path.write_bytes(msgspec.json.encode(_list_copied_tiles(log, payloads)))
+        def write_expected(replay: ReleaseReplay) -> None:
+            expected_path.write_bytes(msgspec.json.encode(_list_copied_tiles(log, replay)))
 
         def write_absent() -> None:
             absent_path.write_bytes(msgspec.json.encode(_list_absent_tiles(job, log, expected)))
 
-        write_expected([])  # this host may have no log to inspect
-        log.inspect_payloads(write_expected)
+        write_expected(ReleaseReplay())  # this host may have no log to inspect
+        log.inspect_fold(ReleaseReplay, write_expected)
         expected = msgspec.json.decode(expected_path.read_bytes(), type=dict[int, Ranges])
         if not expected:
             return []

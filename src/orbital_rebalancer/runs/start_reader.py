@@ -153,8 +153,14 @@ class StartReader:
     def _read_stored_state(
         self, log: "EtcdLog", head: LogHead, identity: RunIdentity, position: Position
     ) -> LogState:
-        state = _build_stored_state(head, log.read_entry(0).payload, log.read_first_leader_id())
-        if 0 < position.length <= head.length:
+        from orbital_rebalancer.storage import log_archive
+
+        state = replace(
+            _build_stored_state(head, log.read_entry(0).payload, log.read_first_leader_id()),
+            is_archive_current=log_archive.is_archive_current(log),
+            archived_entry_count=log_archive.count_archived_entries(log),
+        )
+        if state.is_archive_current and 0 < position.length <= head.length:
             payload = log.read_entry(position.length - 1).payload
             state = replace(state, hash_at_position=hash_payload(payload))
         if self._first_length is not None and head.length > self._first_length:
@@ -163,6 +169,8 @@ class StartReader:
             return state
         if identity.enrollment_id is None:
             grant_enrollments(log)
+            if state.is_archive_current and position.head_hash in (b"", state.hash_at_position):
+                log_archive.exchange_entries(log, position.host_index)
             return state
         request = identity.enrollment_id, position.host_index, position.host_count
         return replace(state, enrollment=request_enrollment(log, *request))

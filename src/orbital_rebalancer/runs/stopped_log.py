@@ -6,8 +6,9 @@ import secrets
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
@@ -25,19 +26,22 @@ from orbital_rebalancer.records.history import (
     Elected,
 )
 from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
+from orbital_rebalancer.records.log_fold import LogFold
 from orbital_rebalancer.records.log_head import LogHead, hash_payload
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.host_directory import remove_summary
 from orbital_rebalancer.runs.log_guard import (
+    VerifiedChain,
     build_violation,
     collect_evidence,
+    read_stored_entries,
     read_stored_payloads,
     verify_log,
 )
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
-from orbital_rebalancer.runs.stale_gauges import discard_stale_gauges
+from orbital_rebalancer.runs.stale_gauges import DebitBounds, discard_stale_gauges
 from orbital_rebalancer.runtime.cluster import call_in_child
 from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
@@ -51,6 +55,7 @@ from orbital_rebalancer.runtime.tensor_replication import collect_handover, writ
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog, FencedError, LogCorruptError
+from orbital_rebalancer.storage.log_snapshots import EntryReader, SnapshotFile
 from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
@@ -64,6 +69,7 @@ REOPENING_TIMEOUT_FACTOR = 20
 """Failure timeouts for which `resume` waits for another host that may have nothing to do."""
 
 _Result = TypeVar("_Result")
+_Fold = TypeVar("_Fold", bound=LogFold)
 
 
 @dataclass(frozen=True)
@@ -88,6 +94,14 @@ class StoppedLog:
         deployment = dataclasses.replace(self.deployment, log_id=log_id)
         return dataclasses.replace(self, deployment=deployment)
 
+    def open_log(self, timeout_s: float | None = None) -> CommitLog:
+        """Call this only in a child process."""
+        return self.deployment.open_log(self.scenario, self.directory.commit_log, timeout_s)
+
+    def open_snapshot(self, fold: LogFold) -> SnapshotFile:
+        path = self.directory.snapshots / type(fold).__name__
+        return SnapshotFile(path, self.deployment.code_hash, [fold])
+
     def open_etcd_log(self, timeout_s: float | None = None) -> "EtcdLog":
         """Call this only inside an action of query_log or use_log."""
         return cast("EtcdLog", self.deployment.open_log(self.scenario, Path(), timeout_s))
@@ -101,8 +115,7 @@ class StoppedLog:
         """Return the short result of the idempotent action on the opened log."""
 
         def apply_action() -> bytes:
-            log = self.deployment.open_log(self.scenario, self.directory.commit_log, timeout_s)
-            with contextlib.closing(log):
+            with contextlib.closing(self.open_log(timeout_s)) as log:
                 return encode(action(log))
 
         reply = call_in_child(apply_action, self.scenario.cluster.failure_timeout_s)
@@ -122,35 +135,44 @@ class StoppedLog:
 
         return self.use_log(apply_action)
 
-    def inspect_payloads(self, inspect: Callable[[Iterator[bytes]], object]) -> bool:
-        """Return the truth value of inspect's result, or False if the log has been deleted."""
+    def _replay_fold(self, fold: _Fold, read_entries: EntryReader) -> _Fold:
+        entries = self.open_snapshot(fold).restore_folds(read_entries)
+        return fold.add_payloads(entry.payload for entry in entries)
 
-        def inspect_etcd(log: CommitLog) -> object:
+    def inspect_fold(self, build: Callable[[], _Fold], inspect: Callable[[_Fold], object]) -> None:
+        """Replay the log into a new fold and inspect that, unless the log has been deleted."""
+
+        def inspect_etcd(log: CommitLog) -> None:
             try:
-                return not log.is_archived() and inspect(
-                    item.payload for item in log.read_entries()
-                )
+                if not log.is_archived():
+                    inspect(self._replay_fold(build(), log.read_entries))
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
-                return False
 
         if self.is_on_etcd:
-            return self.use_log(inspect_etcd)
-        return bool(inspect(read_stored_payloads(self.directory)))
+            self.use_log(inspect_etcd)
+        else:
+            inspect(self._replay_fold(build(), partial(read_stored_entries, self.directory)))
 
     @enter_stage("Verifying the commit log")
     def verify_log(self, job_id: str) -> None:
         """Raise an error unless the log is job_id's, intact, and as new as the directory."""
         evidence = collect_evidence(self.directory)
-        self.inspect_payloads(lambda payloads: verify_log(payloads, job_id, evidence))
+        if not self.is_on_etcd and self.directory.snapshots.exists():
+            for _ in read_stored_entries(self.directory):  # verifies what a snapshot would skip
+                pass
+        build_chain = partial(VerifiedChain, job_id)
+        self.inspect_fold(build_chain, lambda chain: chain.require_evidence(evidence))
 
     def discard_stale_gauges(self) -> None:
         """Compare the gauges with the log and the history. See runs/stale_gauges.py."""
 
-        def compare_gauges(log: Any) -> None:
-            payloads = (entry.payload for entry in log.read_entries())
+        def compare_gauges(log: CommitLog) -> None:
             try:
+                bounds = self._replay_fold(DebitBounds(), log.read_entries)
+                entries = log.read_entries() if bounds.may_have_stale_gauge(self.directory) else ()
+                payloads = (entry.payload for entry in entries)
                 discard_stale_gauges(self.directory, self.deployment.host_index, payloads)
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
@@ -261,7 +283,7 @@ class StoppedLog:
             if self.host_count > 1:
                 path = Path(temporary_directory, directory.commit_log.name)
                 directory = SnapshotDirectory(directory.root, path)
-                dataclasses.replace(self, directory=directory).update_mirror()
+                self.use_log(dataclasses.replace(self, directory=directory)._copy_entries)
             summary = summarize_log(reader := LogReader(directory))
             if self.host_count > 1 and status == "stopped":
                 self._wait_for_model(summary, Path(temporary_directory, directory.tensors.name))

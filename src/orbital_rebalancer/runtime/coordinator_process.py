@@ -35,6 +35,7 @@ from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.leader_replay import read_leader_payloads
 from orbital_rebalancer.runtime.mirror import MirrorUnwritableError, add_mirror
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.progress import build_progress
@@ -47,7 +48,6 @@ from orbital_rebalancer.storage.commit_log import (
     FencedError,
     LogUnavailableError,
     LogUnwritableError,
-    read_payloads,
 )
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
@@ -144,8 +144,9 @@ class CoordinatorProcess:
         )
         set_parity(transitions, endpoint, True)
         self._leader = Leader(self._config, term, self._get_first_epoch)
-        payloads = self._waits.track_items(read_payloads(self._log, term))
-        handler = self._leader.run(self._plan_faults.replay_log(payloads))
+        self._plan_faults = faults = PlanFaults(self._host.job)
+        payloads = read_leader_payloads(self._host, self._log, term, self._leader.log, faults)
+        handler = self._leader.run(self._waits.track_items(payloads))
         result = None
         try:
             while True:

@@ -23,6 +23,7 @@ from orbital_rebalancer.runtime.takeover import LeaderState, TakeoverRule
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
+    LogEntry,
     LogUnavailableError,
     LogUnwritableError,
     read_log_head,
@@ -36,12 +37,16 @@ REOPENING_GRACE_FACTOR = 40
 
 
 def read_newest_payloads(log: CommitLog) -> Iterator[bytes]:
-    """Yield the payloads of log from the last to the first."""
+    return (entry.payload for entry in read_newest_entries(log))
+
+
+def read_newest_entries(log: CommitLog) -> Iterator[LogEntry]:
+    """Yield the entries of log from the last to the first."""
     stop, batch_size = log.get_length(), 1
     while stop:
         first = max(stop - batch_size, 0)
         entries = list(islice(log.read_entries(first), stop - first))
-        yield from (entry.payload for entry in reversed(entries))
+        yield from reversed(entries)
         stop, batch_size = first, min(2 * batch_size, MAX_BATCH_ENTRY_COUNT)
 
 

@@ -16,6 +16,7 @@ from orbital_rebalancer.runtime.history_scanner import HistoryScanner
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import StoreInjector
+from orbital_rebalancer.runtime.leader_replay import read_leader_payloads
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.process_limits import count_open_files
 from orbital_rebalancer.runtime.progress import build_progress
@@ -71,7 +72,7 @@ class InProcessHost(InProcessLoop):
         self.history = HistoryWriter(host.history_path)
         self.contacts = ContactFile(directory)
         self._tensors = TensorStore(directory.tensors)
-        self._plan_faults, self._faults = PlanFaults(job), FaultSet()
+        self._faults = FaultSet()
         self._scanner = HistoryScanner(host.history_path, 0, job.world.node_names)
         self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._injector = StoreInjector(host, self, self.history) if job.has_faults else None
@@ -107,7 +108,8 @@ class InProcessHost(InProcessLoop):
             self.history.flush()
 
     def _read_payloads(self, term: int) -> Iterable[bytes]:
-        return self._plan_faults.replay_log(super()._read_payloads(term))
+        self._plan_faults = PlanFaults(self.job)
+        return read_leader_payloads(self.host, self.log, term, self.leader.log, self._plan_faults)
 
     def _store_tensors(self, effect: effects.StoreTensors) -> None:
         write_tensor_files(self._tensors, effect)

@@ -34,6 +34,8 @@ class _LogMonitor:
 
     def follow_log(self) -> None:
         """Raise LimitsChangedError unless the launcher has the limits and the log of its run."""
+        from orbital_rebalancer.storage.log_archive import exchange_entries  # which loads gRPC
+
         log, term = self._log, self._log.get_leadership().term
         if not (length := log.get_length()):
             self._require_unused_name()
@@ -44,6 +46,7 @@ class _LogMonitor:
             self._checked_term = last_term
             self.record_position()
         grant_enrollments(log)
+        exchange_entries(log, self._host.topology.host_index)
         # Until an attempt has begun here, the history has no gap for what a backup has missed.
         if self._host.topology.host_index == 0 and self._host.counters.leader_endpoint[0]:
             self._mirror.update_mirror()

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.facts import StoppingLimits
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
@@ -83,6 +84,8 @@ class Deployment:
     log_id: str = ""
     """The key of the log in etcd. While it is empty, open_log follows run_name."""
     engine: Engine = "processes"
+    code_hash: str = ""
+    """Fingerprint.code. A snapshot is valid only for the code that wrote it."""
 
     def open_log(
         self, scenario: Scenario, sqlite_path: Path, timeout_s: float | None = None
@@ -98,6 +101,7 @@ class Deployment:
             self.credentials,
             timeout_s=timeout_s or DEFAULT_TIMEOUT_S,
             is_log_id=bool(self.log_id),
+            archive_path=RunDirectory(sqlite_path.parent).log_archive if sqlite_path.name else None,
         )
 
 

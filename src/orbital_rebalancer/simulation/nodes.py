@@ -1,5 +1,6 @@
 """A satellite and a coordinator inside the simulator."""
 
+import pickle
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -10,6 +11,7 @@ from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExe
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
@@ -160,7 +162,10 @@ class SimulatedSatellite(SimulatedNode):
 
 
 class SimulatedCoordinator(SimulatedNode):
-    """The production leader for one term. Each effect is a separate step."""
+    """The production leader for one term. Each effect is a separate step.
+
+    It starts from a snapshot of half of the log.
+    """
 
     def __init__(self, simulation: "Simulation", slot: int) -> None:
         job, log = simulation.job, simulation.log
@@ -169,8 +174,11 @@ class SimulatedCoordinator(SimulatedNode):
         assert term is not None
         self._term, count = term, job.world.satellite_count
         self._executor = LeaderExecutor(self, log, term, count, simulation.has_barrier)
-        self.leader = Leader(simulation.build_leader_config(slot), term)
-        self._handler = self.leader.run(read_payloads(log, term))
+        self.leader = Leader(config := simulation.build_leader_config(slot), term)
+        payloads = list(read_payloads(log, term))
+        snapshot = GroundLog(config, 0).add_payloads(payloads[: len(payloads) // 2])
+        self.leader.log.import_state(pickle.loads(pickle.dumps(snapshot.export_state())))
+        self._handler = self.leader.run(payloads[snapshot.entry_count :])
         self._is_waiting = False
         self.is_alive = True
         self.post_call("step", partial(self._resume_handler, None))

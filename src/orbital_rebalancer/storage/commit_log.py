@@ -1,6 +1,6 @@
 """The commit log interface: one fenced, append-only sequence of opaque entries."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Protocol
 
 from orbital_rebalancer.records.log_head import LogHead, build_log_head
@@ -47,6 +47,10 @@ class LogUnavailableError(RuntimeError):
 
 class LogUnwritableError(LogUnavailableError):
     """The log refuses writes, and will until its user makes room or repairs it."""
+
+
+class LogTrimmedError(LogUnavailableError):
+    """The entry has left etcd, and this host's archive lacks it. Another host can return it."""
 
 
 class LogCorruptError(RuntimeError):
@@ -96,11 +100,15 @@ class CommitLog(Protocol):
 
 
 def read_payloads(log: CommitLog, term: int) -> Iterator[bytes]:
+    return select_payloads(log.read_entries(), term)
+
+
+def select_payloads(entries: Iterable[LogEntry], term: int) -> Iterator[bytes]:
     """Yield the payloads that the leader of term replays, or raise FencedError if it is deposed.
 
     A leader that took a later term's plan for its own open one would execute it a second time.
     """
-    for entry in log.read_entries():
+    for entry in entries:
         if entry.term > term:
             raise FencedError(term, entry.index, entry.term, entry.index + 1)
         yield entry.payload

@@ -3,6 +3,7 @@
 A log is keyed by its log id, which is the run_id unless a copied run has forked. Keys under it:
 
     head/{term,length,leader}        every write of an entry compares the term and the length
+    head/trimmed                     below this index, only each term's first entry must be here
     terms/TERM                       the leader id
     entries/INDEX                    the manifest, which makes the entry visible
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
@@ -18,9 +19,10 @@ value, and no writer can damage the chunks of another.
 """
 
 import bisect
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
-from itertools import islice
+from itertools import chain, islice
+from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote, unquote
 
@@ -34,12 +36,14 @@ from orbital_rebalancer.storage.commit_log import (
     Leadership,
     LogCorruptError,
     LogEntry,
+    LogTrimmedError,
     LogUnavailableError,
     LogUnwritableError,
     TermRecord,
     validate_entry,
 )
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
+from orbital_rebalancer.storage.sqlite_log import SqliteLog
 from orbital_rebalancer.transport.credentials import Credentials
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -48,6 +52,7 @@ CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks a
 _CONCURRENT_CHUNK_COUNT = 32
 _CONCURRENT_ENTRY_COUNT = 16
 _MANIFEST_PAGE_SIZE = 1000
+_DELETED_RANGES_PER_TRANSACTION = 32  # etcd allows 128 operations.
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
 _NAMES_PREFIX = b"/orbital-rebalancer/names/"
 _DELETED_PREFIX = b"/orbital-rebalancer/deleted/"
@@ -59,11 +64,19 @@ class _Manifest(NamedTuple):
     digest: str
 
 
+class _Head(NamedTuple):
+    leadership: Leadership
+    length: int
+    trimmed_length: int
+
+
 class EtcdLog:
     """Implements CommitLog. A request that fails for `timeout_s` raises LogUnavailableError.
 
     name is a run's name or a log id. A name is looked up until its log has a term, so a client can
     open a run that has yet to start. If is_log_id, it is never looked up.
+
+    archive_path is this host's copy of the entries that may be trimmed (storage/log_archive.py).
     """
 
     def __init__(
@@ -74,7 +87,9 @@ class EtcdLog:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         is_log_id: bool = False,
+        archive_path: Path | None = None,
     ) -> None:
+        self.archive_path = archive_path
         self._client = EtcdClient(endpoints, credentials, timeout_s)
         self._unresolved_name = None if is_log_id else name
         self._select_log(name)
@@ -88,6 +103,7 @@ class EtcdLog:
         self._term_key = self._head_prefix + b"term"
         self._length_key = self._head_prefix + b"length"
         self._leader_key = self._head_prefix + b"leader"
+        self._trimmed_key = self._head_prefix + b"trimmed"
         self._head_request = _build_prefix_request(self._head_prefix)
 
     def _resolve_name(self) -> None:
@@ -111,10 +127,13 @@ class EtcdLog:
         return self.read_named_log_id(name) == self.log_id  # A retry may have failed its condition.
 
     def get_leadership(self) -> Leadership:
-        return self._read_head()[0]
+        return self._read_head().leadership
 
     def get_length(self) -> int:
-        return self._read_head()[1]
+        return self._read_head().length
+
+    def get_trimmed_length(self) -> int:
+        return self._read_head().trimmed_length
 
     def acquire_term(self, expected_term: int, leader_id: str) -> int | None:
         return self._retry_on_members(lambda: self._acquire_member_term(expected_term, leader_id))
@@ -140,7 +159,7 @@ class EtcdLog:
         if response.succeeded:
             return term
         # An attempt that timed out may have committed; then the retry finds our own id.
-        leadership, _ = self._parse_head(response.responses[0].response_range)
+        leadership = self._parse_head(response.responses[0].response_range).leadership
         return term if leadership == (term, leader_id) else None
 
     def append(self, term: int, index: int, payload: bytes) -> None:
@@ -156,18 +175,31 @@ class EtcdLog:
                 head, entry = (operation.response_range for operation in response.responses)
                 if entry.kvs and _parse_manifest(entry.kvs[0]) == manifest:
                     return  # An earlier attempt committed.
-                leadership, length = self._parse_head(head)
+                leadership, length, _ = self._parse_head(head)
                 if (leadership.term, length) != (term, index):
                     raise FencedError(term, index, leadership.term, length)
                 # Otherwise the only failed condition is that this chunk be absent.
 
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
+        _, length, trimmed_length = self._read_head()
+        while first_index < length:
+            stop = min(trimmed_length, length) if first_index < trimmed_length else length
+            read = self._read_trimmed if first_index < trimmed_length else self._read_stored
+            try:
+                for entry in read(first_index, stop):
+                    first_index = entry.index + 1
+                    yield entry
+            except LogCorruptError:
+                if first_index < trimmed_length:
+                    raise
+                if first_index >= (trimmed_length := self.get_trimmed_length()):
+                    raise
+
+    def _read_stored(self, first_index: int, stop: int) -> Iterator[LogEntry]:
         errors = []
         for _ in self._client.rotate_members():  # Only one member's database may be corrupt.
             try:
-                for entry in self._read_chunks(
-                    self._read_manifests(first_index, self.get_length())
-                ):
+                for entry in self._read_chunks(self._read_manifests(first_index, stop)):
                     first_index = entry.index + 1
                     yield entry
                 return
@@ -175,12 +207,114 @@ class EtcdLog:
                 errors.append(error)
         raise errors[0]
 
-    def read_entry(self, index: int) -> LogEntry:
-        def read_member_entry() -> LogEntry:
-            self._resolve_name()
-            return next(self._read_chunks(self._read_manifests(index, index + 1)))
+    def _read_trimmed(self, first_index: int, stop: int) -> Iterator[LogEntry]:
+        """Beyond the archive, only the entries that another host has put back can be read."""
+        for entry in self.read_archive(first_index, stop):
+            first_index = entry.index + 1
+            yield entry
+        try:
+            for index, manifest in self._read_manifests(first_index, stop):
+                yield from self._read_chunks(iter([(index, manifest)]))
+                first_index = index + 1
+        except LogCorruptError:
+            if self.get_length() < stop:  # The log has been deleted.
+                raise
+            raise LogTrimmedError(
+                f"entry {first_index} has left etcd, and this host has not fetched it yet"
+            ) from None
 
-        return self._retry_on_members(read_member_entry)
+    def _open_archive(self) -> SqliteLog | None:
+        path = self.archive_path
+        return SqliteLog(path, create=False) if path and path.exists() else None
+
+    def get_archive_length(self) -> int:
+        if (archive := self._open_archive()) is None:
+            return 0
+        with closing(archive):
+            return archive.get_length()
+
+    def read_archive(self, first_index: int, stop: int) -> Iterator[LogEntry]:
+        """Yield the entries from first_index to stop that this host's archive has."""
+        if (archive := self._open_archive()) is not None:
+            with closing(archive):
+                yield from islice(archive.read_entries(first_index), stop - first_index)
+
+    def read_entry(self, index: int) -> LogEntry:
+        self._resolve_name()
+        try:
+            return next(self._read_stored(index, index + 1))
+        except LogCorruptError:
+            if index >= self.get_trimmed_length():
+                raise
+        (entry,) = self._read_trimmed(index, index + 1)
+        return entry
+
+    def verify_stored_entries(self) -> None:
+        """Raise LogCorruptError unless etcd has each untrimmed entry, and each term's first."""
+        for record in self.read_terms():
+            if record.first_index < self.get_trimmed_length():
+                next(self._read_stored(record.first_index, record.first_index + 1))
+        with suppress(LogTrimmedError):  # A host has trimmed the log meanwhile.
+            for _ in self.read_entries(self.get_trimmed_length()):
+                pass
+
+    def trim_entries(self, length: int, expected_metadata: dict[str, bytes]) -> None:
+        """Delete the entries below length, unless a value of expected_metadata has changed."""
+        if length <= (trimmed_length := self.get_trimmed_length()):
+            return
+        key, prefix = self._trimmed_key, self._metadata_prefix
+        conditions = [
+            _compare_present(self._term_key),
+            _compare_number(key, trimmed_length) if trimmed_length else _compare_absent(key),
+            *(
+                _compare_value(prefix + name.encode(), value.decode())
+                for name, value in expected_metadata.items()
+            ),
+        ]
+        request = rpc.TxnRequest(compare=conditions, success=[_build_put(key, b"%d" % length)])
+        self._client.call("Txn", request)
+        self.delete_trimmed_entries(length)
+
+    def delete_trimmed_entries(self, stop: int) -> None:
+        """Delete the trimmed entries below stop, except each term's first, which states limits."""
+        trimmed_length = self.get_trimmed_length()
+        stop = min(stop, trimmed_length)
+        kept = sorted({term.first_index for term in self.read_terms() if term.first_index < stop})
+        ranges = (
+            pair for pair in zip(kept, [*kept[1:], stop], strict=False) if pair[0] + 1 < pair[1]
+        )
+        while batch := list(islice(ranges, _DELETED_RANGES_PER_TRANSACTION)):
+            deletions = [
+                _build_delete(self._build_key(kind, first + 1), self._build_key(kind, end))
+                for first, end in batch
+                for kind in (b"entries", b"chunks")
+            ]
+            conditions = [_compare_number(self._trimmed_key, trimmed_length)]
+            self._client.call("Txn", rpc.TxnRequest(compare=conditions, success=deletions))
+
+    def put_entries(self, entries: Iterable[LogEntry]) -> None:
+        """Put trimmed entries back, until the next delete_trimmed_entries."""
+        self._put_entries(entries, _compare_present(self._trimmed_key))
+
+    def _put_entries(self, entries: Iterable[LogEntry], condition: Any) -> None:
+        def list_puts() -> Iterator[list[Any]]:
+            for index, term, payload in entries:
+                manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
+                prefix = self._build_chunk_prefix(index, manifest)
+                size = SINGLE_REQUEST_BYTES if len(payload) <= SINGLE_REQUEST_BYTES else CHUNK_BYTES
+                puts = [
+                    _build_put(self._build_key(b"entries", index), msgspec.json.encode(manifest))
+                ]
+                for offset in range(0, len(payload) or 1, size):
+                    yield [
+                        *puts,
+                        _build_put(prefix + b"%012d" % offset, payload[offset : offset + size]),
+                    ]
+                    puts = []
+
+        requests = (rpc.TxnRequest(compare=[condition], success=puts) for puts in list_puts())
+        while batch := list(islice(requests, _CONCURRENT_ENTRY_COUNT)):
+            self._client.call_concurrently("Txn", batch)
 
     def _read_chunks(self, manifests: Iterator[tuple[int, _Manifest]]) -> Iterator[LogEntry]:
         while batch := list(islice(manifests, _CONCURRENT_ENTRY_COUNT)):
@@ -201,9 +335,20 @@ class EtcdLog:
         self._resolve_name()
         request = _build_prefix_request(self._root + b"terms/", _MANIFEST_PAGE_SIZE)
         leader_ids = [key_value.value.decode() for key_value in self._scan_range(request)]
-        entry_terms = [manifest.term for _, manifest in self._read_manifests(0, self.get_length())]
+        length = self.get_length()
+        rows = [
+            (int(item.key.rpartition(b"/")[2]), _parse_manifest(item).term)
+            for item in self._scan_range(self._build_manifest_request(0, length))
+        ]
+        indices, entry_terms = [*(row[0] for row in rows), length], [row[1] for row in rows]
+        # The trimmed length grows before any entry is deleted.
+        trimmed_length = self.get_trimmed_length() if len(rows) < length else 0
+        if missing := set(range(trimmed_length, length)).difference(indices):
+            raise LogCorruptError(
+                f"{self._build_key(b'entries', min(missing)).decode()} is missing"
+            )
         return [
-            TermRecord(term, leader_id, bisect.bisect_left(entry_terms, term))
+            TermRecord(term, leader_id, indices[bisect.bisect_left(entry_terms, term)])
             for term, leader_id in enumerate(leader_ids, start=1)
         ]
 
@@ -245,28 +390,26 @@ class EtcdLog:
     def restore_log(self, source: CommitLog, record: bytes) -> None:
         """Fill this log from source, unless it has a term. Several clients may do so at once.
 
-        Until the last transaction, the log counts as deleted with record.
+        Until the last transaction, the log counts as deleted with record. The entries of this
+        host's archive stay trimmed.
         """
 
         def build_transaction(*operations: Any) -> Any:
             return rpc.TxnRequest(compare=[_compare_absent(self._term_key)], success=operations)
 
-        def list_puts() -> Iterator[Any]:
-            for index, term, payload in source.read_entries():
-                manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
-                prefix = self._build_chunk_prefix(index, manifest)
-                size = SINGLE_REQUEST_BYTES if len(payload) <= SINGLE_REQUEST_BYTES else CHUNK_BYTES
-                for offset in range(0, len(payload), size):
-                    yield _build_put(prefix + b"%012d" % offset, payload[offset : offset + size])
-                yield _build_put(self._build_key(b"entries", index), msgspec.json.encode(manifest))
-            for term, leader_id, _ in source.read_terms():
-                yield _build_put(self._build_key(b"terms", term), leader_id.encode())
-
         (term, leader_id), length = source.get_leadership(), source.get_length()
+        terms, trimmed_length = source.read_terms(), self.get_archive_length() - 1
+        if not 0 < trimmed_length < length or source.read_entry(trimmed_length) != next(
+            self.read_archive(trimmed_length, length)
+        ):
+            trimmed_length = 0
         self._client.call("Txn", build_transaction(_build_put(self._deleted_key, record)))
-        requests = map(build_transaction, list_puts())
-        while batch := list(islice(requests, _CONCURRENT_ENTRY_COUNT)):
-            self._client.call_concurrently("Txn", batch)
+        kept = sorted({item.first_index for item in terms if item.first_index < trimmed_length})
+        entries = chain(map(source.read_entry, kept), source.read_entries(trimmed_length))
+        self._put_entries(entries, _compare_absent(self._term_key))
+        puts = (_build_put(self._build_key(b"terms", item[0]), item[1].encode()) for item in terms)
+        while batch := list(islice(puts, _CONCURRENT_ENTRY_COUNT)):
+            self._client.call("Txn", build_transaction(*batch))
         terms_end = prefix_range_end(self._root + b"terms/")  # of an interrupted, longer source
         request = build_transaction(
             _build_put(self._term_key, b"%d" % term),
@@ -274,6 +417,7 @@ class EtcdLog:
             _build_put(self._length_key, b"%d" % length),
             _build_delete(self._build_key(b"terms", term + 1), terms_end),
             _build_delete(self._deleted_key, b""),
+            *([_build_put(self._trimmed_key, b"%d" % trimmed_length)] if trimmed_length else []),
         )
         self._client.call("Txn", request)
 
@@ -299,6 +443,12 @@ class EtcdLog:
         else:
             self._client.call("Put", rpc.PutRequest(key=key, value=value))
 
+    def write_stored_metadata(self, name: str, value: bytes) -> None:
+        """Like write_metadata, but a deleted log stores nothing."""
+        put = _build_put(self._metadata_prefix + name.encode(), value)
+        request = rpc.TxnRequest(compare=[_compare_present(self._term_key)], success=[put])
+        self._client.call("Txn", request)
+
     def list_metadata(self, prefix: str) -> dict[str, bytes]:
         """Return the values whose names start with prefix, by the rest of the name."""
         key = self._metadata_prefix + prefix.encode()
@@ -310,7 +460,7 @@ class EtcdLog:
 
         A log without a term stores nothing, and gives None.
         """
-        has_term = rpc.Compare(key=self._term_key, target="VERSION", result="GREATER", version=0)
+        has_term = _compare_present(self._term_key)
         while self.get_leadership().term:  # Unlike a transaction, this costs etcd no disk write.
             values = {name: self.read_metadata(name) for name in names}
             if other_values := set(values.values()) - {None, value}:
@@ -382,13 +532,15 @@ class EtcdLog:
                 yield [build_chunk_transaction(offset) for offset in batch]
         yield [rpc.TxnRequest(compare=fence, success=operations, failure=failure)]
 
-    def _read_manifests(self, first_index: int, length: int) -> Iterator[tuple[int, _Manifest]]:
-        request = rpc.RangeRequest(
+    def _build_manifest_request(self, first_index: int, length: int) -> Any:
+        return rpc.RangeRequest(
             key=self._build_key(b"entries", first_index),
             range_end=self._build_key(b"entries", length),
             limit=_MANIFEST_PAGE_SIZE,
         )
-        key_values = self._scan_range(request)
+
+    def _read_manifests(self, first_index: int, length: int) -> Iterator[tuple[int, _Manifest]]:
+        key_values = self._scan_range(self._build_manifest_request(first_index, length))
         for index in range(first_index, length):
             key, key_value = self._build_key(b"entries", index), next(key_values, None)
             if key_value is None or key_value.key != key:
@@ -407,14 +559,14 @@ class EtcdLog:
             request.key = response.kvs[-1].key + b"\0"
             response = self._client.call("Range", request)
 
-    def _read_head(self) -> tuple[Leadership, int]:
+    def _read_head(self) -> _Head:
         self._resolve_name()
-        leadership, length = self._retry_on_members(
+        head = self._retry_on_members(
             lambda: self._parse_head(self._client.call("Range", self._head_request))
         )
-        if leadership.term:
+        if head.leadership.term:
             self._unresolved_name = None
-        return leadership, length
+        return head
 
     def _retry_on_members(self, operation: Callable[[], _Result]) -> _Result:
         """Repeat the idempotent operation on the next member after each LogCorruptError."""
@@ -426,13 +578,14 @@ class EtcdLog:
                 errors.append(error)
         raise errors[0]
 
-    def _parse_head(self, response: Any) -> tuple[Leadership, int]:
+    def _parse_head(self, response: Any) -> _Head:
         values = {key_value.key: key_value.value for key_value in response.kvs}
         if not values:
-            return Leadership(), 0
+            return _Head(Leadership(), 0, 0)
         try:
             leadership = Leadership(int(values[self._term_key]), values[self._leader_key].decode())
-            return leadership, int(values[self._length_key])
+            length, trimmed_length = values[self._length_key], values.get(self._trimmed_key, 0)
+            return _Head(leadership, int(length), int(trimmed_length))
         except (KeyError, ValueError) as error:
             raise LogCorruptError(f"{self._head_prefix.decode()} is malformed: {error}") from error
 
@@ -522,3 +675,7 @@ def _compare_value(key: bytes, value: str) -> Any:
 
 def _compare_absent(key: bytes) -> Any:
     return rpc.Compare(key=key, target="VERSION", result="EQUAL", version=0)
+
+
+def _compare_present(key: bytes) -> Any:
+    return rpc.Compare(key=key, target="VERSION", result="GREATER", version=0)

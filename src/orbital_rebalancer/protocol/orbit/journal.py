@@ -1,5 +1,6 @@
 """What the time service reads from the log, over all forks."""
 
+from orbital_rebalancer.base.packed_map import PackedMap
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.chain import ChainEntry, get_author
 from orbital_rebalancer.records.facts import Charge, ChargedLoad, Fact
@@ -19,12 +20,12 @@ class ServiceJournal:
         """How many of last_entries are plans."""
         self.occupancy = LinkOccupancy()
         self.ground_parts: dict[str, bytes] = {}
-        self.charged_loads: dict[str, tuple[ChargedLoad, ...]] = {}
+        self.charged_loads = PackedMap[tuple[ChargedLoad, ...]](tuple[ChargedLoad, ...])
         """By Charge.key."""
         self.round_count = 0
         self.leader: int | None = None
         """Both describe the newest entry's fork, for display."""
-        self._round_counts: dict[bytes, int] = {}
+        self._round_counts = PackedMap[int](int)
         self._has_lease = False
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:

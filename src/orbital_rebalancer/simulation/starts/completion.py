@@ -159,6 +159,14 @@ class Completion:
             is_complete = holder is host_zero and mirror.length == len(entries)
             if not is_complete or (log_id in oracle.unprotected_log_ids and not mirror.outcome):
                 return False
+        members = (
+            r.directory
+            for r in user.roots
+            if get_identity_field(r.directory, "log_id") == log_id and self._agrees_with_log(r)
+        )
+        if not any(oracle.has_archive(directory, log_id) for directory in members):
+            self._site.coverage["completion.archives_are_lost"] += 1
+            return False  # Every host has lost its disk since the last trimming.
         job_id = get_identity_field(holder.directory, "job_id")
         scenario = (holder / SCENARIO_FILE).read_content()
         user.scenario = replace_limits(scenario, list_limits(entries)[0])

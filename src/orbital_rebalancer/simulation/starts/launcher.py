@@ -9,6 +9,8 @@ from typing import Any, cast
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, LimitsChangedError
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record, get_stopping_limits
+from orbital_rebalancer.runs.log_compaction import compact_log
+from orbital_rebalancer.runs.log_guard import VerifiedChain
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.cluster import raise_for_stop
@@ -43,6 +45,9 @@ HANDOVER_PROBABILITY = 0.8
 """Of the last leader's handover, which may not fit."""
 EPOCH_WALL_TIMES_S = 1.0, 5.0, 20.0
 """Each seed selects one as the upper bound."""
+COMPACTION_PROBABILITIES = 0.0, 0.2, 1.0
+"""Of a compaction on a host after each plan."""
+ARCHIVE_BATCH_SIZES = 2, 5, 100
 
 
 class Launchers:
@@ -52,6 +57,8 @@ class Launchers:
         self.site, self.oracle, self.workload = site, oracle, workload
         self.running: list[Launcher] = []
         self.epoch_wall_s = site.rng.choice(EPOCH_WALL_TIMES_S)
+        self.compaction_probability = site.rng.choice(COMPACTION_PROBABILITIES)
+        self.archive_batch_size = site.rng.choice(ARCHIVE_BATCH_SIZES)
 
 
 class Launcher:
@@ -87,7 +94,7 @@ class Launcher:
         self._grace_s = RESTART_GRACE_FACTOR * self._settings.failure_timeout_s
         self._start_s = self._progress_s = self._scheduler.time_s
         self._inspection_s, self._had_finished = self._start_s + self._grace_s, False
-        self._mismatch_s = math.inf
+        self._mismatch_s, self._is_compaction_due = math.inf, False
         self._term = 0
         """Not 0 while the coordinator leads."""
         self._stop: StopRun | None = None
@@ -121,6 +128,8 @@ class Launcher:
                 if self._topology.host_count > 1:
                     self._follow_log()
                     self._compare_tokens()
+                if self._is_compaction_due:
+                    self._compact_log()
                 try:
                     next(coordinator, None)
                 except Exception as error:
@@ -189,6 +198,14 @@ class Launcher:
             self._stop = StopRun("finished")
         self._had_finished = has_finished
         self._inspection_s = self._scheduler.time_s + self._grace_s
+
+    def _compact_log(self) -> None:
+        """Like LogCompactor, which goes on after a failure."""
+        log, self._is_compaction_due = self._stopped_log, False
+        with contextlib.suppress(LogUnavailableError, LogCorruptError):
+            if self._site.rng.random() < self._launchers.compaction_probability:
+                snapshots = [log.open_snapshot(VerifiedChain(self._job.job_id))]
+                compact_log(log, self._stored_log, snapshots)
 
     def _run_coordinator(self) -> Iterator[None]:
         """Yield whenever the coordinator waits."""
@@ -292,3 +309,4 @@ class Launcher:
                 self._oracle.observe_execution(peer._process, peer._job, self._term, plan)
                 (peer._process.root / JOURNAL_FILE).write_content(plan)
                 (peer._process.root / TILES_FILE).write_content(True)
+                peer._is_compaction_due = True

@@ -57,6 +57,10 @@ class MemoryPath:
         return str(self).rpartition("/")[2]
 
     @property
+    def parent(self) -> "MemoryPath":
+        return MemoryPath(self.machine, self.root, self.relative.rpartition("/")[0])
+
+    @property
     def directory(self) -> Directory:
         return self.machine.directories.get(self.root) or Directory()
 
@@ -124,7 +128,7 @@ EMPTY_LOG_FILE = LogFile()
 class MemorySqliteLog(SqliteLog):
     """SqliteLog's rules for terms, appends and imports, on a LogFile."""
 
-    def __init__(self, path: Any) -> None:
+    def __init__(self, path: Any, create: bool = True) -> None:
         self._path, self._file_path = path, path
         self._transaction: LogFile | None = None
 

@@ -4,6 +4,8 @@ Each violation starts with the name of its rule:
 
     rollback    The entries under one key of etcd never roll back or fork, and a directory continues
                 only a log that has the plans which it has executed.
+    trimming    An entry leaves etcd only once each host has had it, and the trimming host has it.
+                A host runs satellites only while it has every entry that has left.
     limits      Satellites run under the log's limits, which change only as a command has asked.
     identity    A directory takes part in a run that has begun only after a host that has the run
                 has been running, and never in a second run or another job.
@@ -49,6 +51,8 @@ from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 IDENTITY_FILE, SCENARIO_FILE = "run.json", "scenario.toml"
 SUMMARY_FILE, LOG_FILE = "summary.json", "commit-log.sqlite"
+ARCHIVE_FILE = "log-archive/entries.sqlite"
+_TRIMMED_KEY_PATTERN = re.compile(rb"/orbital-rebalancer/1/([^/]*)/head/trimmed")
 _LENGTH_KEY_PATTERN = re.compile(rb"/orbital-rebalancer/1/([^/]*)/head/length")
 
 
@@ -85,6 +89,8 @@ class Oracle:
         self.stored_log_ids: set[str] = set()
         self.unprotected_log_ids: set[str] = set()
         """etcd has neither these logs nor their records, so any backup can restore them."""
+        self._archived_lengths: dict[tuple[str, int], int] = defaultdict(int)
+        """By log id and host, the longest archive so far."""
         self._begun_run_ids: set[str] = set()
         self._witness_steps: dict[str, int] = {}
         """By run id, when a command last ended in one of its directories."""
@@ -110,16 +116,44 @@ class Oracle:
 
     def observe_etcd_change(self, keys: list[bytes]) -> None:
         for match in filter(None, map(_LENGTH_KEY_PATTERN.fullmatch, keys)):
-            log = EtcdLog((), log_id := match[1].decode(), is_log_id=True)
+            process = self._site.scheduler.current
+            root: Any = process.root / ARCHIVE_FILE if isinstance(process, CommandProcess) else None
+            log = EtcdLog((), log_id := match[1].decode(), is_log_id=True, archive_path=root)
             known, length = self.logs[log_id], log.get_length()
+            is_restored = any(key.startswith(b"/orbital-rebalancer/deleted/") for key in keys)
             if not length:
                 self.stored_log_ids.discard(log_id)
-            elif log_id in self.stored_log_ids or (length == 1 and not known):
+            elif log_id in self.stored_log_ids or (length == 1 and not known and not is_restored):
                 known += self._decode_entries([log.read_entry(length - 1)])
                 self._observe_append(known)
                 self.stored_log_ids.add(log_id)
             else:
                 self._observe_restoration(log_id, self._decode_entries(list(log.read_entries())))
+                return
+        for match in filter(None, map(_TRIMMED_KEY_PATTERN.fullmatch, keys)):
+            self._verify_trimming(match[1].decode())
+
+    def _verify_trimming(self, log_id: str) -> None:
+        if length := self.get_trimmed_length(log_id):
+            self._site.coverage["archive.trimming"] += 1
+            hosts = range(len(self._site.machines))
+            lengths = [self._archived_lengths[log_id, host] for host in hosts]
+            is_safe = len(lengths) > 1 and min(lengths) >= length
+            is_safe &= self.has_archive(self._site.process.root.directory, log_id)
+            self._require(is_safe, "trimming", f"{length} entries leave, but hosts had {lengths}")
+
+    def get_trimmed_length(self, log_id: str) -> int:
+        return EtcdLog((), log_id, is_log_id=True).get_trimmed_length() if self._is_on_etcd else 0
+
+    def has_archive(self, directory: Directory, log_id: str) -> bool:
+        """Return whether directory has the entries that have left etcd."""
+        entries, length = (
+            directory.files.get(ARCHIVE_FILE, EMPTY_LOG_FILE).entries,
+            self.get_trimmed_length(log_id),
+        )
+        return [e.payload for e in entries[:length]] == [
+            e.payload for e in self.logs[log_id][:length]
+        ]
 
     def _observe_restoration(self, log_id: str, entries: list[Entry]) -> None:
         known = self.logs[log_id]
@@ -170,6 +204,9 @@ class Oracle:
                 directory.member_run_id = content["run_id"]
         elif path.relative == LOG_FILE and content is not None:
             self._observe_log_file(directory, content)
+        elif path.relative == ARCHIVE_FILE and content is not None:
+            key = get_identity_field(directory, "log_id"), path.machine.index
+            self._archived_lengths[key] = max(self._archived_lengths[key], len(content.entries))
         elif path.relative == SUMMARY_FILE and content is not None:
             self._verify_publication(path, content)
 
@@ -215,6 +252,10 @@ class Oracle:
     ) -> None:
         entries = self.read_entries(process.root.directory)
         self._verify_membership(process, entries)
+        if self._is_on_etcd:
+            log_id = get_identity_field(process.root.directory, "log_id")
+            has_archive = self.has_archive(process.root.directory, log_id)
+            self._require(has_archive, "trimming", "a host without the trimmed entries executes")
         self._executing_hosts.add((job.run_id, process.root.machine.index))
         logged = list_limits([entry for entry in entries if entry.term <= term])[-1]
         limits = get_stopping_limits(job.scenario.training)

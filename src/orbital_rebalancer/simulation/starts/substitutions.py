@@ -15,6 +15,7 @@ from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -73,7 +74,7 @@ from orbital_rebalancer.simulation.starts.site import (
     MODELS_FILE,
     TILES_FILE,
 )
-from orbital_rebalancer.storage import sqlite_log
+from orbital_rebalancer.storage import log_archive, log_snapshots, sqlite_log
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.etcd_client import EtcdClient
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -81,7 +82,7 @@ from orbital_rebalancer.transport.credentials import read_secret
 
 PATCHED_MODULE_PATTERN = re.compile(
     r"orbital_rebalancer\.(runs\..*|runtime\.(cluster|log_monitor|mirror|topology)"
-    r"|records\.(chain|log|log_head)|checker\.run_files|storage\.etcd_log)"
+    r"|records\.(chain|log|log_head)|checker\.run_files|storage\.(etcd_log|log_archive|log_snapshots))"
 )
 MAX_IDLE_POLL_INTERVAL_S = 16.0
 
@@ -179,9 +180,9 @@ def _open_tensor_store(path: MemoryPath) -> Any:
     return SimpleNamespace(list_files=lambda: names)
 
 
-def _open_log_file(directory: Any, on_damage: object = None) -> Any:
+def _open_log_file(directory: Any, on_damage: object = None, first_index: int = 0) -> Any:
     content = directory.commit_log.read_content(EMPTY_LOG_FILE)
-    return contextlib.nullcontext((iter(content.entries), content.terms))
+    return contextlib.nullcontext((iter(content.entries[first_index:]), content.terms))
 
 
 def _copy_log(source: CommitLog, path: MemoryPath, max_length: int | None = None) -> None:
@@ -272,6 +273,8 @@ class Substitutions:
             (position_file.write_position, lambda d, entry: d.position.write_content(entry)),
             (sqlite_log.SqliteLog, MemorySqliteLog),
             (sqlite_log.copy_log, _copy_log),
+            (log_snapshots.read_snapshot_file, lambda path: path.read_content(b"")),
+            (log_snapshots.write_snapshot_file, MemoryPath.write_content),
             (run_files.open_log, _open_log_file),
             (run_files.read_log_head, lambda d, _: d.commit_log.read_content(EMPTY_LOG_FILE).head),
             # The job's inputs
@@ -307,6 +310,7 @@ class Substitutions:
     def apply(self) -> Iterator[None]:
         """Rebind every name that refers to a replaced object in the modules of the start path."""
         substitutes = {id(original): value for original, value in self._list_substitutes()}
+        batch_size = self._launchers.archive_batch_size
         bindings = [
             (module, name, value)
             for module_name, module in list(sys.modules.items())
@@ -317,7 +321,8 @@ class Substitutions:
         try:
             for module, name, value in bindings:
                 setattr(module, name, substitutes[id(value)])
-            yield
+            with mock.patch.object(log_archive, "MAX_BATCH_ENTRY_COUNT", batch_size):
+                yield
         finally:
             for module, name, value in bindings:
                 setattr(module, name, value)

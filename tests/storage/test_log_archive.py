@@ -1,0 +1,107 @@
+"""Trimming a real etcd. The start simulator adds kills, old disks and the commands."""
+
+import uuid
+from contextlib import ExitStack, closing
+
+import pytest
+from etcd_support import SECRET, read_payloads, require_etcd
+
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.storage import log_archive
+from orbital_rebalancer.storage.commit_log import LogCorruptError, LogTrimmedError
+from orbital_rebalancer.storage.etcd_log import SINGLE_REQUEST_BYTES, EtcdLog
+from orbital_rebalancer.storage.log_archive import (
+    archive_entries,
+    exchange_entries,
+    is_archive_current,
+)
+from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
+
+TERM_LENGTH = 10
+PAYLOADS = [b"entry %d" % index for index in range(4 * TERM_LENGTH)]
+PAYLOADS[5] = bytes(SINGLE_REQUEST_BYTES + 1)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    require_etcd()
+    with run_local_etcd(tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def hosts(cluster, tmp_path):
+    """The clients of three hosts, of a log with four terms."""
+    arguments = cluster.endpoints, uuid.uuid4().hex, cluster.credentials
+    with ExitStack() as stack:
+        paths = (tmp_path / str(index) / "entries.sqlite" for index in range(3))
+        logs = [stack.enter_context(closing(EtcdLog(*arguments, archive_path=p))) for p in paths]
+        for index, payload in enumerate(PAYLOADS):
+            if index % TERM_LENGTH == 0:
+                term = logs[0].acquire_term(index // TERM_LENGTH, f"leader {index}")
+            logs[0].append(term, index, payload)
+        yield logs
+
+
+def archive_on_hosts(hosts, indices, *lengths):
+    for length in lengths:
+        for index in indices:
+            archive_entries(hosts[index], index, len(hosts), length)
+
+
+def test_entries_leave_only_once_every_host_has_them(hosts):
+    terms = hosts[0].read_terms()
+    archive_on_hosts(hosts, [0, 1], 25, 35)
+    assert hosts[0].count_stored_entries() == len(PAYLOADS)
+    archive_on_hosts(hosts, [2], 15)
+    archive_on_hosts(hosts, [0], 40)
+    assert hosts[0].get_trimmed_length() == 14
+    archive_on_hosts(hosts, [2, 1], 35, 40)
+    assert hosts[0].count_stored_entries() == len([0, 10, 20, 30]) + 6
+    for log in hosts:
+        log.verify_stored_entries()
+        assert (read_payloads(log), log.read_terms()) == (PAYLOADS, terms)
+        assert log.read_entry(5).payload == PAYLOADS[5]
+
+
+def test_empty_host_fetches_bounded_batches_from_any_other(hosts, monkeypatch):
+    monkeypatch.setattr(log_archive, "MAX_BATCH_ENTRY_COUNT", 8)
+    archive_on_hosts(hosts, range(3), 35, 40)
+    stored_count = hosts[0].count_stored_entries()
+    hosts[0].archive_path.unlink()
+    with pytest.raises(LogTrimmedError, match="entry 1 has left etcd"):
+        read_payloads(hosts[0])
+    for step in range(8):
+        exchange_entries(hosts[0], 0)
+        exchange_entries(hosts[1 + step % 2], 1 + step % 2)
+        assert hosts[0].count_stored_entries() <= stored_count + 8
+    assert is_archive_current(hosts[0])
+    assert read_payloads(hosts[0]) == PAYLOADS
+    assert hosts[0].count_stored_entries() == stored_count
+
+
+def test_archive_of_another_history_is_neither_extended_nor_served(hosts):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    for log, length in (hosts[0], 3), (hosts[1], 38):
+        log.archive_path.unlink()
+        with closing(SqliteLog(log.archive_path)) as archive:
+            archive.acquire_term(0, "leader 0")
+            for index in range(length):
+                archive.append(1, index, b"other")
+    exchange_entries(hosts[0], 0)
+    with pytest.raises(LogCorruptError, match="not a prefix"):
+        exchange_entries(hosts[1], 1)
+    exchange_entries(hosts[2], 2)
+    with pytest.raises(LogCorruptError, match="not a prefix"):
+        exchange_entries(hosts[0], 0)
+
+
+def test_restored_log_stays_trimmed(hosts, tmp_path):
+    archive_on_hosts(hosts, range(3), 25, 35)
+    copy_log(hosts[0], tmp_path / "mirror")
+    assert hosts[0].archive_log(b"record", len(PAYLOADS))
+    with closing(SqliteLog(tmp_path / "mirror")) as mirror:
+        hosts[0].restore_log(mirror, b"record")
+        assert hosts[1].read_terms() == mirror.read_terms()
+    assert hosts[0].count_stored_entries() == 4 + 6
+    assert read_payloads(hosts[1]) == PAYLOADS
