@@ -16,6 +16,7 @@ from orbit_support import (
     wrap_function,
 )
 
+from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import admission, committed_state, satellite
 from orbital_rebalancer.protocol.attempt import ConflictError
@@ -141,9 +142,9 @@ def test_former_owner_does_not_train_on_its_retained_copy(tmp_path, monkeypatch)
     job = build_mesh_job(tmp_path, **{"planner.policy": policy})
     assert get_violation_codes(run_job(job)) == set()
 
-    @wrap_function(monkeypatch, satellite, "select_ranges")
-    def treat_every_copy_as_owned(original, rows, status):
-        return original([row[:2] for row in rows], status)
+    @wrap_function(monkeypatch, satellite, "select_owned")
+    def treat_every_copy_as_owned(original, rows, *args):
+        return merge_ranges(original(rows, *args) + [row[:2] for row in rows])
 
     assert "trained-unowned-tile" in get_violation_codes(run_job(job))
 

@@ -67,10 +67,7 @@ def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
 
     assert count_retained_rows() == 0
 
-    @wrap_function(monkeypatch, sum_relay, "truncate_reports")
-    def leave_no_room(original, reports, byte_count):
-        return original(reports, 0)
-
+    monkeypatch.setattr(sum_relay, "MESSAGE_HEADER_BYTES", 10**12)  # leaves no room
     assert count_retained_rows() > 0
 
 
