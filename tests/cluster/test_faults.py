@@ -46,6 +46,8 @@ LOSSY_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", *LIVE_DISK_FAULT_KINDS
 @pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_cluster_recovers_from_fault(start_run, tmp_path, kind, aggregator):
     settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])
+    if aggregator == "auto":  # A slower step in orbit makes the ground the first leader.
+        settings["training.flops"] = 3e8
     summary = start_run(settings | {"training.aggregator": aggregator}).wait()
     assert summary["fault_count"] == len(FAULT_ROWS[kind])
     assert (summary["silenced_count"] > 0) == (kind not in LIVE_DISK_FAULT_KINDS)
