@@ -83,6 +83,13 @@ def test_each_training_row_is_one_tile_on_its_satellite(rows, write_scenario, so
         assert sorted(map(bytes, split.tiles)) == expected
 
 
+def test_a_repeated_row_is_a_further_tile_and_gets_a_notice(rows, write_scenario):
+    dataset, archive = load_archive(write_scenario([*rows, rows[0] | {"satellite": "sat7"}]))
+    assert archive.label_counts.sum() == 43
+    assert list_held_tiles(archive, 7)[0] in list_held_tiles(archive, 0)
+    assert "row 62 has the same pixels as" in "".join(dataset.notices)
+
+
 def test_the_pilot_trains_on_the_tiles_of_the_run(rows, write_scenario):
     dataset, archive = load_archive(scenario := write_scenario(rows))
     pool = render_tile_pool(scenario, dataset, build_world(scenario))

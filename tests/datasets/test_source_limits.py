@@ -2,6 +2,7 @@
 
 import pwd
 import resource
+import tracemalloc
 import zipfile
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 from cgroup_support import emulate_cgroup
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets import large_arrays
 from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE, get_cache_directory
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.sources import open_source
@@ -49,10 +51,32 @@ def test_unreadable_zip_member_that_is_no_image_is_skipped(tmp_path):
         assert len(listing.readers) == 2
 
 
+@pytest.mark.parametrize("dtype", [np.uint8, np.uint16])
+def test_resized_images_may_exceed_the_memory(tmp_path, monkeypatch, dtype):
+    image_count, limit_bytes = 800 // np.dtype(dtype).itemsize ** 2, 2**25
+    images = np.random.default_rng(0).integers(0, 250, (image_count, 8, 8, 3), dtype)
+    np.savez(path := tmp_path / "images.npz", images=images, labels=np.arange(len(images)) % 2)
+    scenario = load_scenario(None, {"data.source": str(path), "data.tile_size": 128})
+    assert image_count * 160 * 160 * 3 * np.dtype(dtype).itemsize ** 2 > 1.5 * limit_bytes
+    monkeypatch.setenv(DIRECTORY_VARIABLE, str(tmp_path / "in-memory"))
+    expected = load_dataset(scenario)
+    monkeypatch.setenv(DIRECTORY_VARIABLE, str(tmp_path / "on-disk"))
+    monkeypatch.setattr(large_arrays, "CHUNK_BYTES", 2**20)
+    emulate_cgroup(monkeypatch, tmp_path, {"memory.max": limit_bytes})
+    tracemalloc.start()
+    try:
+        dataset, (_, peak_bytes) = load_dataset(scenario), tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert dataset.fingerprint == expected.fingerprint
+    assert np.array_equal(dataset.training_images, expected.training_images)
+    assert peak_bytes < limit_bytes
+
+
 @pytest.mark.parametrize("source", ["memory.max", "ulimit -v"])
-def test_resized_images_must_fit_in_the_limits_of_the_job(tmp_path, monkeypatch, source):
-    if source == "memory.max":
-        emulate_cgroup(monkeypatch, tmp_path, {"memory.max": LIMIT_BYTES})
+def test_a_source_must_fit_in_the_limits_of_the_job(tmp_path, monkeypatch, source):
+    if source == "memory.max":  # Only the list of the images must fit.
+        emulate_cgroup(monkeypatch, tmp_path, {"memory.max": 2**22})
     else:
         limits = {resource.RLIMIT_AS: psutil.Process().memory_info().vms + LIMIT_BYTES}
         monkeypatch.setattr(

@@ -108,6 +108,16 @@ def test_interval_equals_a_paired_t_test_of_the_accuracies_at_that_time(tmp_path
     assert compare_accuracies(results, ["a", "b"], 49)[2].startswith("A tie")
 
 
+def test_speedup_counts_from_when_the_reference_keeps_the_other_accuracy(tmp_path):
+    results = [build_result(tmp_path, policy, 0, 0.6) for policy in "abc"]
+    curves = {"a": "5,0.65\n6,0.55\n10,0.7", "c": "20,0.8"}
+    for policy, rows in curves.items():
+        path = tmp_path / f"{policy}-0" / "best_versions.csv"
+        path.write_text(f"mission_time_s,test_accuracy\n0,0.1\n{rows}\n")
+    rows, *_ = compare_accuracies(results, "abc", 50)
+    assert [row["speedup"] for row in rows] == [1, pytest.approx(5), None]
+
+
 def test_overlapping_interval_is_undecided():
     ranking = rank_accuracies({"a": {0: 0.5, 1: 0.7}, "b": {0: 0.6, 1: 0.65}})
     assert (ranking.winners, ranking.headline) == (["b", "a"], "Undecided between b and a.")

@@ -279,6 +279,7 @@ def _print_accuracies(comparison: dict[str, Any]) -> None:
             "95% interval",
             "difference",
             "95% interval",
+            "speedup",
         ),
         (
             (
@@ -287,6 +288,7 @@ def _print_accuracies(comparison: dict[str, Any]) -> None:
                 row["run_count"],
                 *format_mean(row, "test_accuracy"),
                 *format_mean(row, "difference", "+"),
+                row["speedup"] and f"{row['speedup']:.3g}x",
             )
             for row in comparison["accuracies"]
         ),
@@ -295,7 +297,8 @@ def _print_accuracies(comparison: dict[str, Any]) -> None:
     print(
         "Each accuracy is that of the model with the best validation accuracy until then.\n"
         f"A difference is the row's accuracy minus that of {comparison['reference']} on the same "
-        "seeds."
+        f"seeds.\nA speedup is how many times sooner {comparison['reference']} had the row's "
+        "accuracy."
     )
 
 

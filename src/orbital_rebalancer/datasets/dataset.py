@@ -5,13 +5,14 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_128_digest, xxh3_128_hexdigest
+from xxhash import xxh3_128, xxh3_128_digest, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
@@ -22,9 +23,18 @@ from orbital_rebalancer.base.legacy_readers import (
     is_resuming,
 )
 from orbital_rebalancer.base.scratch import trim_heap
-from orbital_rebalancer.base.system_limits import list_address_space_limits, list_memory_limits
+from orbital_rebalancer.base.system_limits import (
+    Limit,
+    list_address_space_limits,
+    list_memory_limits,
+)
 from orbital_rebalancer.datasets import synthetic
-from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
+from orbital_rebalancer.datasets.cache import (
+    check_free_space,
+    get_cache_directory,
+    lock_entry,
+    reserve_space,
+)
 from orbital_rebalancer.datasets.image_manifest import ImageManifest, read_image_manifest
 from orbital_rebalancer.datasets.images import (
     LoadedImage,
@@ -33,10 +43,17 @@ from orbital_rebalancer.datasets.images import (
     get_image_size,
     load_images,
     measure_levels,
+    measure_ranges,
     require_common_scale,
     require_source_bands,
     scale_images,
     stack_images,
+)
+from orbital_rebalancer.datasets.large_arrays import (
+    PEAK_COPY_COUNT,
+    count_chunk_images,
+    fits_in_memory,
+    map_images,
 )
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_function import open_source_function
@@ -61,15 +78,15 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 18
+FORMAT_VERSION = 19
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
-_CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
-_PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
+_BYTES_PER_IMAGE = 2000  # of Python objects, while building
 _MEAN_TOLERANCE = 0.0051  # pixel_mean is rounded to two decimals
 _EXACT_SUM_LENGTH = 256  # squares of bytes whose sum is exact in float32
 _CACHE_FILE = "dataset.msgpack"
-_DIGEST_BYTES = 16
+_DIGEST_BYTES, _SIZE_BYTES = 16, 8
+"""An entry is a hash of the rest, the size of a _CacheRecord, the record, and all pixels."""
 
 
 @dataclass(frozen=True)
@@ -112,16 +129,11 @@ class Dataset:
     """Set by place_tiles if the satellites capture their tiles during the job."""
 
 
-class _StoredDataset(msgspec.Struct):
-    """The training, validation and test splits: uint8 pixels and little-endian int64 labels."""
-
-    spec: TileSpec
-    pixels: tuple[memoryview, memoryview, memoryview]
-    labels: tuple[memoryview, memoryview, memoryview]
-
-
 class _CacheRecord(msgspec.Struct):
-    content: msgspec.Raw
+    spec: TileSpec
+    labels: list[bytes]
+    """Of the training, validation and test splits, as little-endian int64."""
+    fingerprint: str
     notices: tuple[str, ...]
     split: SplitRecord
     held_out_ids: bytes
@@ -162,12 +174,29 @@ def _load_cached_dataset(
             content = np.memmap(path, mode="r").data
             if content[:_DIGEST_BYTES] == xxh3_128_digest(content[_DIGEST_BYTES:]):
                 return _decode_dataset(content[_DIGEST_BYTES:], manifest)
-        payload = _build_cache_record(data, manifest, initial_ranges)
-        reserve_space(entry, len(payload))
-        publish_file(path, (xxh3_128_digest(payload), payload))
-        del payload
+        chunks = _build_cache_entry(data, manifest, initial_ranges)
+        reserve_space(entry, sum(map(len, chunks)))
+        publish_file(path, (_hash_chunks(chunks).digest(), *chunks))
+        del chunks
         trim_heap()
         return _decode_dataset(np.memmap(path, mode="r").data[_DIGEST_BYTES:], manifest)
+
+
+def _hash_chunks(chunks: Iterable[bytes | memoryview]) -> xxh3_128:
+    digest = xxh3_128()
+    for chunk in chunks:
+        digest.update(chunk)
+    return digest
+
+
+def _compute_fingerprint(spec: TileSpec, pixels: list[memoryview], labels: list[bytes]) -> str:
+    """Hash the MessagePack map of the arguments, as older runs did, without building it."""
+    encode = msgspec.msgpack.encode
+    chunks: list[bytes | memoryview] = [b"\x83", *map(encode, ("spec", spec, "pixels")), b"\x93"]
+    for data in pixels:
+        header = b"\xc6" + (len(data) % 2**32).to_bytes(4)
+        chunks += [encode(data)] if len(data) < 2**16 else [header, data]
+    return _hash_chunks([*chunks, encode("labels"), encode(labels)]).hexdigest()
 
 
 def _open_manifest(data: DataSettings) -> AbstractContextManager[ImageManifest | None]:
@@ -194,28 +223,27 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
 
 
 def _decode_dataset(payload: memoryview, manifest: ImageManifest | None) -> Dataset:
-    record = msgspec.msgpack.decode(payload, type=_CacheRecord)
+    offset = _SIZE_BYTES + int.from_bytes(payload[:_SIZE_BYTES])
+    record = msgspec.msgpack.decode(payload[_SIZE_BYTES:offset], type=_CacheRecord)
     if record.unit_error and not is_resuming():
         raise InputError(record.unit_error)
-    stored = msgspec.msgpack.decode(record.content, type=_StoredDataset)
-    spec = stored.spec
+    spec, splits = record.spec, []
     size = get_image_size(spec.tile_size)
-    training, validation, test = (
-        LabelledTiles(
-            np.frombuffer(pixels, np.uint8).reshape(len(labels) // 8, -1),
-            np.frombuffer(bytes(labels), "<i8"),
-        )
-        for pixels, labels in zip(stored.pixels, stored.labels, strict=True)
-    )
+    widths = size * size * spec.band_count, spec.pixel_byte_count, spec.pixel_byte_count
+    for width, content in zip(widths, record.labels, strict=True):
+        labels = np.frombuffer(content, "<i8")
+        pixels = np.frombuffer(payload, np.uint8, len(labels) * width, offset)
+        splits.append(LabelledTiles(pixels.reshape(-1, width), labels))
+        offset += len(pixels)
+    training, validation, test = splits
     images = training.tiles.reshape(-1, size, size, spec.band_count)
-    fingerprint = xxh3_128_hexdigest(memoryview(record.content))
     dataset = Dataset(
         spec,
         images,
         training.labels,
         validation,
         test,
-        fingerprint,
+        record.fingerprint,
         record.notices,
         (record.split,),
         record.held_out_ids,
@@ -229,16 +257,29 @@ def _decode_dataset(payload: memoryview, manifest: ImageManifest | None) -> Data
         test_regions = np.array([manifest.regions[row] for row in test_rows], np.str_)
     return replace(
         dataset,
-        notices=manifest.notices + dataset.notices,
+        notices=manifest.notices + dataset.notices + _describe_repeats(manifest, record),
         manifest_rows=(manifest, np.frombuffer(record.training_rows, "<i8")),
         test_regions=test_regions,
         manifest_columns=manifest.columns,
     )
 
 
-def _build_cache_record(
+def _describe_repeats(manifest: ImageManifest, record: _CacheRecord) -> tuple[str, ...]:
+    """Real archives repeat images, such as those of open water, so each row still counts."""
+    ids = np.frombuffer(record.image_ids, "<u8")
+    _, first_rows, groups = np.unique(ids, return_index=True, return_inverse=True)
+    rows = np.flatnonzero(first_rows[groups] != np.arange(len(ids)))
+    return tuple(
+        f"{manifest.describe_row(row)} has the same pixels as "
+        f"{manifest.describe_row(first_rows[groups[row]])}. Rows that repeat an earlier image: "
+        f"{len(rows):,}. Each counts as a further tile or held-out image."
+        for row in rows[:1]
+    )
+
+
+def _build_cache_entry(
     data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
-) -> bytes:
+) -> list[bytes | memoryview]:
     images, labels, class_names, bands, notices, hashes, image_ids, scaling, band_count, error = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
     )
@@ -249,34 +290,33 @@ def _build_cache_record(
         split = split_images(hashes, labels, class_names, initial_ranges)
     source_ranges, unit = None, {}
     if images.dtype != np.uint8:
-        percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
-        lows, highs = np.percentile(images[split.training], percents, axis=(0, 1, 2)).tolist()
-        source_ranges = tuple(zip(lows, highs, strict=True))
-        unit = {"source_scaling": scaling, "source_levels": measure_levels(images[split.training])}
-    images = scale_images(images, source_ranges)
-    training_images = images[split.training]
+        source_ranges = measure_ranges(images, split.training)
+        unit = {"source_scaling": scaling, "source_levels": measure_levels(images, split.training)}
+    scale_chunk = partial(scale_images, source_ranges=source_ranges)
+    training_images = map_images(scale_chunk, images, split.training)
     means, scales = _fit_normalization(training_images)
     spec = TileSpec(
         class_names, data.tile_size, images.shape[3], means, scales, bands, source_ranges
     )
     spec = msgspec.structs.replace(spec, source_band_count=band_count, **unit)
-    held_out = [crop_center_tiles(images[indices], spec) for indices in split[1:3]]
-    content = {
-        "spec": spec,
-        "pixels": [array.ravel().data for array in (training_images, *held_out)],
-        "labels": [labels[indices].astype("<i8").tobytes() for indices in split[:3]],
-    }
+    held_out = [
+        map_images(lambda chunk: crop_center_tiles(scale_chunk(chunk), spec), images, indices)
+        for indices in split[1:3]
+    ]
+    pixels = [array.ravel().data for array in (training_images, *held_out)]
+    split_labels = [labels[indices].astype("<i8").tobytes() for indices in split[:3]]
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     unit_error = error.encode(errors="replace").decode()
     split_record = build_split_record(data, split, ids)
     held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
-    encoded = msgspec.Raw(msgspec.msgpack.encode(content))
-    record = _CacheRecord(encoded, notices, split_record, held_out_ids, ids.tobytes(), unit_error)
+    content = spec, split_labels, _compute_fingerprint(spec, pixels, split_labels)
+    record = _CacheRecord(*content, notices, split_record, held_out_ids, ids.tobytes(), unit_error)
     if manifest is not None:
         record.training_rows = split.training.astype("<i8").tobytes()
         record.test_rows = split.test.astype("<i8").tobytes()
-    return msgspec.msgpack.encode(record)
+    encoded = msgspec.msgpack.encode(record)
+    return [len(encoded).to_bytes(_SIZE_BYTES), encoded, *pixels]
 
 
 def find_split_seeds(data: DataSettings, spec: TileSpec, seeds: Iterable[int]) -> Iterator[int]:
@@ -301,8 +341,9 @@ def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[floa
     """Return each band's mean and one pooled standard deviation, which keeps color ratios."""
     rows, band_count = images.reshape(len(images), -1), images.shape[3]
     sums = np.zeros((2, rows.shape[1]), np.int64)
-    for first in range(0, len(rows), _EXACT_SUM_LENGTH):
-        block = rows[first : first + _EXACT_SUM_LENGTH].astype(np.float32)
+    step = min(_EXACT_SUM_LENGTH, count_chunk_images(images))
+    for first in range(0, len(rows), step):
+        block = rows[first : first + step].astype(np.float32)
         sums += np.array([block.sum(axis=0), np.einsum("ij,ij->j", block, block)], np.int64)
     totals, squares = sums.reshape(2, -1, band_count).sum(axis=1).tolist()
     count = images.size // band_count
@@ -331,7 +372,8 @@ class _Source(NamedTuple):
 
 def _generate_source(data: DataSettings) -> _Source:
     size = get_image_size(data.tile_size)
-    _check_memory(synthetic.IMAGES_PER_CLASS * len(synthetic.CLASS_NAMES) * size * size * 3)
+    image_bytes = synthetic.IMAGES_PER_CLASS * len(synthetic.CLASS_NAMES) * size * size * 3
+    _check_memory(PEAK_COPY_COUNT * image_bytes, list_memory_limits() + list_address_space_limits())
     if data.bands is not None and max(data.bands) >= 3:
         raise InputError(
             f"data.bands selects index {max(data.bands)}, but synthetic images have 3 bands"
@@ -357,7 +399,12 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         first_image_bytes = size * size
         with suppress(InputError):  # reported with the other unreadable images below
             first_image_bytes = load_images(listing.readers[:1], size, bands)[0].pixels.nbytes
-        _check_memory(first_image_bytes * len(listing.readers))
+        image_count = len(listing.readers)
+        _check_memory(_BYTES_PER_IMAGE * image_count, list_memory_limits(), "Use fewer images")
+        peak_bytes = PEAK_COPY_COUNT * first_image_bytes * image_count
+        _check_memory(peak_bytes, list_address_space_limits())
+        if not fits_in_memory(first_image_bytes * image_count):
+            check_free_space(get_cache_directory(), peak_bytes)
         images = load_images(listing.readers, size, bands)
         for row, image in enumerate(images):
             if manifest and image.missing_share == 1:
@@ -434,12 +481,15 @@ def _describe_images(images: Sequence[LoadedImage]) -> list[str]:
     ]
 
 
-def _check_memory(image_bytes: int) -> None:
-    required_bytes = _PEAK_COPY_COUNT * image_bytes
-    available_bytes, _, source = min(list_memory_limits() + list_address_space_limits())
-    if required_bytes > available_bytes:
+def _check_memory(
+    required_bytes: int,
+    limits: Sequence[Limit],
+    advice: str = "Lower data.tile_size or set data.bands",
+) -> None:
+    for available_bytes, _, source in sorted(limits):
+        if required_bytes <= available_bytes:
+            return
         raise InputError(
             f"too little memory: decoding data.source needs {required_bytes / 1e9:.1f} GB and "
-            f"{available_bytes / 1e9:.1f} GB is available, as limited by {source}. Lower "
-            "data.tile_size or set data.bands"
+            f"{available_bytes / 1e9:.1f} GB is available, as limited by {source}. {advice}"
         )

@@ -11,11 +11,12 @@ import msgspec
 import numpy as np
 from PIL import Image
 
-from orbital_rebalancer.base.arrays import BoolArray, ByteArray
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.datasets.decoding import read_image
+from orbital_rebalancer.datasets.large_arrays import ArrayPool, allocate_array, map_images
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
@@ -32,8 +33,10 @@ from orbital_rebalancer.datasets.units import (
 )
 
 _IMAGES_PER_WORKER = 500
-_BATCH_LENGTH = 50
+_BATCH_LENGTH, _MIN_BATCH_COUNT = 50, 64
+_GROUP_PIXEL_COUNT = 2**24
 _LISTED_ERROR_COUNT = 10
+_CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _MAX_SCALE_RATIO = 100  # between images in the same unit
 _MIN_DIGITAL_NUMBER_RANGE = 255.0
 _MAX_BRIGHTNESS_RATIO = 20  # of an image's median to the top of the training range
@@ -153,15 +156,23 @@ def load_images(
             measure_quantization_steps(pixels, is_missing),
         )
 
-    results = list(
-        chain.from_iterable(
-            map_in_workers(
-                lambda first: list(map(load_image, readers[first : first + _BATCH_LENGTH])),
-                range(0, len(readers), _BATCH_LENGTH),
-                len(readers) // _IMAGES_PER_WORKER,
+    # The workers' results pass through memory, so each set of workers gets a bounded group.
+    group_length = max(_GROUP_PIXEL_COUNT // size**2, 1)
+    batch_length = min(_BATCH_LENGTH, -(-group_length // _MIN_BATCH_COUNT))
+    pool, results = ArrayPool(len(readers)), list[LoadedImage | str]()
+    for first in range(0, len(readers), group_length):
+        group = readers[first : first + group_length]
+        batches = [
+            group[start : start + batch_length] for start in range(0, len(group), batch_length)
+        ]
+        worker_count = len(readers) // _IMAGES_PER_WORKER
+        with start_map(lambda batch: list(map(load_image, batch)), batches, worker_count) as loaded:
+            results += (
+                item
+                if isinstance(item, str)
+                else item._replace(pixels=pool.copy_array(item.pixels))
+                for item in chain.from_iterable(loaded)
             )
-        )
-    )
     if errors := [result for result in results if isinstance(result, str)]:
         raise InputError(
             f"cannot read {len(errors)} of {len(readers)} images:\n  "
@@ -175,7 +186,7 @@ def stack_images(
     images: Sequence[LoadedImage], band_count: int, is_8_bit: bool, reference: str
 ) -> Pixels:
     """Stack images, expanding grayscale to RGB. reference names the origin of the format."""
-    stacked = np.empty(
+    stacked = allocate_array(
         (len(images), *images[0].pixels.shape[:2], band_count), np.uint8 if is_8_bit else np.float32
     )
     for index, (name, image, *_) in enumerate(images):
@@ -225,12 +236,28 @@ def require_common_scale(images: Sequence[LoadedImage]) -> None:
         )
 
 
-def measure_levels(images: Pixels) -> tuple[float, float]:
-    """Return the peak magnitude of the darkest images that are not 0, and the largest median."""
+def measure_ranges(images: Pixels, indices: IntArray) -> tuple[tuple[float, float], ...]:
+    """Return the values of each band of images[indices] that are mapped to 0 and to 255."""
+    percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
+    bands = (
+        map_images(partial(np.take, indices=band, axis=3), images, indices).ravel()
+        for band in range(images.shape[3])
+    )
+    return tuple(
+        tuple(np.percentile(band, percents, overwrite_input=True).tolist()) for band in bands
+    )
+
+
+def _measure_magnitudes(images: Pixels) -> Pixels:
     magnitudes = np.abs(images).reshape(len(images), -1)
-    peaks = magnitudes.max(axis=1)
+    return np.column_stack((magnitudes.max(axis=1), np.median(magnitudes, axis=1)))
+
+
+def measure_levels(images: Pixels, indices: IntArray) -> tuple[float, float]:
+    """Return the peak magnitude of the darkest images that are not 0, and the largest median."""
+    peaks, medians = map_images(_measure_magnitudes, images, indices).T
     darkest = np.percentile(peaks[peaks > 0], _DARKEST_PERCENT) if peaks.any() else 0
-    return float(darkest), float(np.median(magnitudes, axis=1, overwrite_input=True).max())
+    return float(darkest), float(medians.max())
 
 
 def _require_training_unit(images: Sequence[LoadedImage], spec: TileSpec) -> None:

@@ -12,6 +12,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.appearance import measure_correlation, sort_by_appearance
 from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.large_arrays import map_images
 from orbital_rebalancer.scenario.schema import DataSettings
 
 MAX_REGION_COUNT = 32
@@ -50,7 +51,7 @@ def cluster_images(dataset: Dataset, plane_count: int) -> Dataset:
             for indices in _list_class_indices(dataset.training_labels)
         ]
     )
-    images = dataset.training_images[order]
+    images = map_images(np.asarray, dataset.training_images, order)
     images.flags.writeable = False
     fingerprint = f"{dataset.fingerprint} in {plane_count} clusters"
     return dataclasses.replace(dataset, training_images=images, fingerprint=fingerprint)

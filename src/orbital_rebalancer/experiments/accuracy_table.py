@@ -1,13 +1,14 @@
 """Compares jobs with a fixed duration by their test accuracy at given mission times."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import CellResult
 from orbital_rebalancer.experiments.grid_table import Row
 from orbital_rebalancer.experiments.ranking import rank_accuracies
-from orbital_rebalancer.experiments.statistics import compute_mean
-from orbital_rebalancer.runs.best_versions import read_test_accuracy
+from orbital_rebalancer.experiments.statistics import Mean, compute_geometric_mean, compute_mean
+from orbital_rebalancer.runs.best_versions import find_lasting_time, read_test_accuracy
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -51,14 +52,32 @@ def fix_durations(
     }, times_s
 
 
+def _measure_speedup(pairs: Sequence[tuple[Path, Path, float]], time_s: float) -> Mean:
+    """Return how many times sooner the reference had each (run, reference, accuracy) of pairs.
+
+    The result is empty unless both runs of every pair had trained to it by time_s.
+    """
+    ratios = []
+    for run, reference, accuracy in pairs:
+        run_s, reference_s = (
+            find_lasting_time(path, accuracy, time_s) for path in (run, reference)
+        )
+        if not (run_s and reference_s):
+            return Mean(None)
+        ratios.append(run_s / reference_s)
+    return compute_geometric_mean(ratios)
+
+
 def compare_accuracies(
     results: Sequence[CellResult], names: Sequence[str], time_s: float
 ) -> tuple[list[Row], list[str], str]:
     """Return one row per name, the winners and the conclusion. names[0] is the reference."""
     accuracies: dict[str, dict[int, float]] = {name: {} for name in names}
+    directories: dict[tuple[str, int], Path] = {}
     for result in results:
         if result.status in EVALUATED_STATUSES:
             labels = result.cell.labels
+            directories[labels["policy"], labels["seed"]] = result.directory
             accuracy = read_test_accuracy(result.directory, time_s)
             accuracies[labels["policy"]][labels["seed"]] = accuracy
     ranking, reference, rows = rank_accuracies(accuracies), accuracies[names[0]], []
@@ -66,6 +85,12 @@ def compare_accuracies(
         differences = [values[seed] - reference[seed] for seed in values if seed in reference]
         mean = compute_mean(list(values.values()), (0, 1))
         difference = compute_mean(differences, (-1, 1))
+        pairs = [
+            (directories[name, seed], directories[names[0], seed], accuracy)
+            for seed, accuracy in values.items()
+            if seed in reference
+        ]
+        speedup = _measure_speedup(pairs, time_s)
         rows.append(
             {
                 "policy": name,
@@ -78,6 +103,9 @@ def compare_accuracies(
                 "difference": difference.value,
                 "difference_low": difference.low,
                 "difference_high": difference.high,
+                "speedup": speedup.value,
+                "speedup_low": speedup.low,
+                "speedup_high": speedup.high,
                 "is_winner": name in ranking.winners,
             }
         )

@@ -32,6 +32,13 @@ def read_test_curve(directory: Path) -> tuple[FloatArray, FloatArray]:
     return table.get_numbers("mission_time_s"), table.get_numbers("test_accuracy")
 
 
+def find_lasting_time(directory: Path, accuracy: float, end_s: float) -> float | None:
+    """Return from when until end_s the best model has at least that test accuracy, if it does."""
+    times_s, accuracies = read_test_curve(directory)
+    lowest = np.minimum.accumulate(accuracies[times_s <= end_s][::-1])[::-1]
+    return next(map(float, times_s[: len(lowest)][lowest >= accuracy]), None)
+
+
 def read_test_accuracy(directory: Path, time_s: float) -> float:
     """Return the test accuracy of the best model that the ground had at time_s."""
     times_s, accuracies = read_test_curve(directory)
