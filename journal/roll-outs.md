@@ -67,6 +67,8 @@ any forecast uncertain, since real jobs also vary by a quarter in their rounds.
   roll-outs then ended within 5% of the exact ones, and one was 1.48 times too late.
 
 ## Margins
+Only the margin for a change in mid-run remains. [The earliest forecast now wins](ranking.md).
+
 | Margin | Before | Now | Reason |
 |---|---|---|---|
 | A lease | 20% | 5% | It offset the cost model's optimism. Above the margin for a move, a move on the ground could beat a sooner lease. Without any, ties went to orbit, where rounds are only provisional. |

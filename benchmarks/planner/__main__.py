@@ -6,6 +6,7 @@ compare   selects the best alternative on one training seed, and runs it and `pl
 planned   runs only `planned`, which suffices for the forecast's error
 forecast  forecasts `planned` and every alternative, and trains nothing
 report    prints the runs that have finished
+variants  compares `planned` with --settings in the split meshes of examples/orbit.toml, on --seeds
 
 DATA_DIRECTORY holds eurosat_rgb.zip, uc_merced_64.npz and landcover_igbp.npz. The pretrained models
 need huggingface_hub. OUTPUT_DIRECTORY/SUITE/NN gets the scenario and the result of each run of
@@ -16,11 +17,13 @@ then be copied together.
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
-from benchmarks.planner.execution import FleetBenchmark, Options
+from benchmarks.planner.execution import SETTINGS, FleetBenchmark, Options
 from benchmarks.planner.fleets import build_scenario, draw_fleet
 from benchmarks.planner.measures import format_comparisons, format_forecasts, read_comparison
+from benchmarks.planner.scenarios import COMPETITORS, compare_variant, format_variants
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.experiments.seeds import parse_seeds
 
@@ -38,11 +41,14 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("command", choices=COMMANDS)
+    parser.add_argument("command", choices=[*COMMANDS, "variants"])
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--suite", choices=SUITES, default="development")
     parser.add_argument("--fleets", type=parse_seeds, default="0-29", help="default: 0-29")
+    parser.add_argument("--variants", nargs="+", choices=COMPETITORS, default=[*COMPETITORS])
+    parser.add_argument("--settings", nargs="+", choices=SETTINGS, default=[*SETTINGS])
+    parser.add_argument("--seeds", type=parse_seeds, default="200-202", help="default: 200-202")
     parser.add_argument("--jobs", type=int, default=get_core_count(), help="default: all cores")
     parser.add_argument("--max-cpu-s", type=float, default=600, help="of a run; default: 600")
     parser.add_argument(
@@ -53,8 +59,19 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def compare_variants(arguments: argparse.Namespace) -> None:
+    root = arguments.output_directory.absolute() / "variants"
+    options = arguments.data_directory.absolute(), root, arguments.max_cpu_s, arguments.settings
+    cases = product(arguments.seeds, arguments.variants)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        list(executor.map(lambda case: compare_variant(case[1], case[0], *options), cases))
+    print(format_variants(root, arguments.seeds))
+
+
 def main() -> None:
-    arguments = parse_arguments()
+    if (arguments := parse_arguments()).command == "variants":
+        compare_variants(arguments)
+        return
     generator_seed, selection_seed, seed = SUITES[arguments.suite]
     options = Options(selection_seed, seed, arguments.max_cpu_s, arguments.select_by_forecast)
     root = arguments.output_directory.absolute() / arguments.suite

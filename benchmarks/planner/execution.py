@@ -29,6 +29,12 @@ ALTERNATIVES = {
     for policy in ("none", "floor:100", "full")
     for aggregator in ("ground", "orbit")
 }
+SETTINGS = ALTERNATIVES | {
+    "none": {"planner.policy": "none"},
+    "floor100": {"planner.policy": "floor:100"},
+    "full": {"planner.policy": "full"},
+    "clustered": {"data.plane_images": "clustered"},
+}
 POLL_INTERVAL_S = 0.5
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
@@ -54,16 +60,16 @@ class FleetBenchmark:
     def run_planned(self) -> None:
         """The forecast caches the pilot, which then takes none of the run's max_cpu_s."""
         self._load_forecast_s(PLANNED, self._options.comparison_seed)
-        self._load_run(PLANNED, self._options.comparison_seed)
+        self.load_run(PLANNED, self._options.comparison_seed)
 
     def compare_settings(self) -> None:
         """Run planned and the best alternative. If that misses its target, try the others."""
         self.run_planned()
         seed, ranking = self._options.comparison_seed, self._rank_alternatives()
         write_json(self._directory / "selection.json", {"ranking": ranking})
-        is_planned_reached = self._load_run(PLANNED, seed)["status"] == "reached"
+        is_planned_reached = self.load_run(PLANNED, seed)["status"] == "reached"
         for setting in ranking:
-            if self._load_run(setting, seed)["status"] == "reached" or is_planned_reached:
+            if self.load_run(setting, seed)["status"] == "reached" or is_planned_reached:
                 return
 
     def _rank_alternatives(self) -> list[str]:
@@ -76,7 +82,7 @@ class FleetBenchmark:
         if not options.is_selected_by_forecast:
             best_s = math.inf
             for setting in sorted(times_s, key=times_s.get):
-                result = self._load_run(setting, seed, best_s)
+                result = self.load_run(setting, seed, best_s)
                 is_reached = result["status"] == "reached"
                 times_s[setting] = result["mission_time_s"] if is_reached else math.inf
                 best_s = min(best_s, times_s[setting])
@@ -84,7 +90,7 @@ class FleetBenchmark:
         return [setting for setting in ranking if times_s[setting] < math.inf]
 
     def _write_scenario(self, setting: str, seed: int) -> Path:
-        scenario = apply_overrides(self._scenario, ALTERNATIVES.get(setting, {}))
+        scenario = apply_overrides(self._scenario, SETTINGS.get(setting, {}))
         path = self._directory / f"{setting}-{seed}.toml"
         path.write_text(format_scenario(apply_seed(scenario, seed, vary_start_time=True)))
         return path
@@ -98,7 +104,7 @@ class FleetBenchmark:
         forecast = read_json(path)
         return forecast["mission_time_s"] if forecast.get("reaches_target") else math.inf
 
-    def _load_run(self, setting: str, seed: int, max_time_s: float = math.inf) -> dict[str, Any]:
+    def load_run(self, setting: str, seed: int, max_time_s: float = math.inf) -> dict[str, Any]:
         path = self._directory / f"{setting}-{seed}.json"
         if not path.exists():
             write_json(path, self._execute_run(self._write_scenario(setting, seed), max_time_s))

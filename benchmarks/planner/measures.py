@@ -26,9 +26,9 @@ class Comparison(NamedTuple):
 
 def read_comparison(fleet: Fleet, directory: Path, seed: int) -> Comparison:
     results = {
-        name: _read_optional(directory / f"{name}-{seed}.json") for name in (PLANNED, *ALTERNATIVES)
+        name: read_optional(directory / f"{name}-{seed}.json") for name in (PLANNED, *ALTERNATIVES)
     }
-    name = next(iter(_read_optional(directory / "selection.json").get("ranking", ())), "")
+    name = next(iter(read_optional(directory / "selection.json").get("ranking", ())), "")
     is_reached = any(_is_reached(results[name]) for name in ALTERNATIVES)
     return Comparison(fleet, results[PLANNED], name, results.get(name, {}), is_reached)
 
@@ -51,11 +51,11 @@ def format_comparisons(comparisons: list[Comparison]) -> str:
         cells = (
             fleet.index,
             describe_fleet(fleet),
-            _format_time(planned),
+            format_time(planned),
             f"{forecast_s:,.0f}" if forecast_s else "misses",
             f"{planned.get('moved_tile_count', 0):,}",
             name,
-            _format_time(alternative),
+            format_time(alternative),
             *ratios,
         )
         lines.append(f"| {' | '.join(map(str, cells))} |")
@@ -67,7 +67,7 @@ def format_forecasts(directories: dict[int, Path], seed: int) -> str:
     names, ratios = [PLANNED, *ALTERNATIVES], []
     lines = [f"| Fleet | {' | '.join(names)} | Ratio | CPU time (s) |", "|---" * 10 + "|"]
     for index, directory in directories.items():
-        forecasts = [_read_optional(directory / f"{name}-{seed}.forecast.json") for name in names]
+        forecasts = [read_optional(directory / f"{name}-{seed}.forecast.json") for name in names]
         times_s = [
             forecast["mission_time_s"] if forecast.get("reaches_target") else math.inf
             for forecast in forecasts
@@ -119,7 +119,7 @@ def _list_forecast_errors(comparisons: list[Comparison]) -> list[str]:
     ]
 
 
-def _read_optional(path: Path) -> Result:
+def read_optional(path: Path) -> Result:
     return read_json(path) if path.exists() else {}
 
 
@@ -127,7 +127,7 @@ def _is_reached(result: Result) -> bool:
     return result.get("status") == "reached"
 
 
-def _format_time(result: Result) -> str:
+def format_time(result: Result) -> str:
     if not result:
         return ""
     time = f"{result['mission_time_s']:,.0f}"
