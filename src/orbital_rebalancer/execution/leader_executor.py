@@ -88,7 +88,10 @@ class LeaderExecutor:
                 timeline, recoveries = self.timeline, self.timeline.recoveries_s.items()
                 faulty = {node for node, end_s in recoveries if end_s > timeline.boundary_s}
                 down = faulty | self.down_satellites
-                return effects.ClusterState(timeline, down, self.gate.is_parcel_blocked)
+                gate = self.gate
+                return effects.ClusterState(
+                    timeline, down, gate.is_parcel_blocked, gate.measure_link
+                )
             case _:
                 raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")
         return None

@@ -294,7 +294,6 @@ class Planner:
         if len(draft.training):
             state.record_round(draft, snapshot, self._training)
             record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
-        state.silent_count = int(snapshot.silent.sum())
 
         if window_s := size_repair_window(self._training, self.world, snapshot, draft):
             # Tiles end with the reports, and leave the links to the repair.
@@ -389,10 +388,12 @@ class Planner:
                 return None
             state.probe_bounds_s = time_s, probes.forest.deadline_s
         # A dismissed standby would need the server's whole state again in the next round.
-        if standbys := tuple(node for node in draft.standbys if node in snapshot.standbys):
-            deadline_s = probes.forest.deadline_s
-            reachable = choose_standbys(self.world, snapshot, deadline_s, ~snapshot.silent)
-            standbys = tuple(node for node in standbys if node in reachable)
+        standbys, deadline_s = snapshot.standbys, probes.forest.deadline_s
+        if standbys:
+            kept = choose_standbys(
+                self.world, snapshot, deadline_s, ~snapshot.silent, may_recruit=False
+            )
+            standbys = tuple(node for node in standbys if node in kept)
         return replace(
             probes.build_schedule(snapshot, PackedTransfers(FlowPlan())),
             planner_state=state.to_bytes(),
@@ -525,19 +526,31 @@ class Planner:
 
         draft, duration_s = draft_from(snapshot)
         usual_s = min(state.round_s, state.decision.outcome.round_s)
+        delayed_since_s, state.delayed_since_s = state.delayed_since_s, UNSET
         if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
         # If a link is still down, the satellites behind it become suspects.
-        without_failures = replace(snapshot, failed_links=(), slow_rates=())
-        has_failures = snapshot.failed_links or snapshot.slow_rates
-        if has_failures and (retry := draft_from(without_failures))[1] < limit_s:
+        without_failures = replace(snapshot, failed_links=())
+        if snapshot.failed_links and (retry := draft_from(without_failures))[1] < limit_s:
             return retry[0]
-        if draft and snapshot.silent.sum() > state.silent_count:
-            # New suspects may have restarted. If a short round needs them, probe them first.
-            silent = np.zeros_like(snapshot.silent)
-            if draft_from(replace(without_failures, silent=silent))[1] < limit_s:
-                return None
-        return draft
+        if not (draft and (snapshot.slow_rates or snapshot.silent.any())):
+            return draft
+        # The failures may end at any time. Short epochs watch for that, until they have lasted
+        # long enough that waiting on would cost more than the long round can.
+        state.delayed_since_s = snapshot.time_s if delayed_since_s is UNSET else delayed_since_s
+        # A leader in orbit never stakes a long round on trainers that it has not heard from.
+        is_confirmed = (
+            2 * draft.sample_totals[list(snapshot.unconfirmed)].sum() <= draft.sample_totals.sum()
+        )
+        if (
+            is_confirmed or snapshot.leader is None
+        ) and snapshot.time_s - state.delayed_since_s >= limit_s:
+            return draft
+        silent = np.zeros_like(snapshot.silent)
+        is_explained = (
+            draft_from(replace(without_failures, silent=silent, slow_rates=()))[1] < limit_s
+        )
+        return None if is_explained else draft
 
     def _draft_round(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation

@@ -56,7 +56,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     mean_sample_total: float = 0.0
     busy_until_s: float = 0.0
     """Deadline of the last round, or of the last transfer before training."""
-    silent_count: int = 0
+    delayed_since_s: float | msgspec.UnsetType = msgspec.UNSET
+    """Since when failures have made every possible round much longer than usual."""
     probe_bounds_s: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
     """Start and deadline of the last probe epoch."""
     surveyed_count: int | msgspec.UnsetType = msgspec.UNSET

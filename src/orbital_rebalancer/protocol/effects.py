@@ -260,6 +260,8 @@ class ClusterState(NamedTuple):
     """Those that cannot serve a call, because their process is stopped or their disk is full."""
     is_link_cut: Callable[[int, int, float, float], bool]
     """Of the source, the target, and the start and end of a hop."""
+    measure_link: Callable[[int, int, float], float]
+    """Of the source, the target and a time. See MeasureLinks."""
 
     def get_recovery_s(self, satellite: int) -> float:
         return self.timeline.recoveries_s.get(satellite, 0.0)

@@ -24,7 +24,7 @@ from orbital_rebalancer.records.arrays import (
 )
 from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.log import Admission, Commit, MissedHop, ModelVersion, Plan
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import MeasuredRate, PlannerInput
 
 MIN_LEVEL_STEP_WH = 2.0**-24
 """Halves the size of Commit.min_levels_wh in the log. No later level is computed from it."""
@@ -66,6 +66,8 @@ class EpochOutcome:
         """The coordinator outage that follows the last plan's deadline."""
         self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
         self._loss_share = 0.0
+        self.station_factors: dict[int, float] = {}
+        """The result of measure_station_links, if the ground leads."""
         self._failures = KnownFailures(
             committed.silent, committed.suspects, committed.failed_links, committed.dead_links
         )
@@ -95,6 +97,16 @@ class EpochOutcome:
         """Set Commit.loss_share. Call this after the first attempt, before any amendment."""
         if len(trainers := self.plans[0].schedule.training["satellite"]):
             self._loss_share = float(np.mean(~self.get_collected()[trainers]))
+
+    def _collect_measured_rates(self) -> tuple[MeasuredRate, ...]:
+        """A station's factor of 1 is listed only if it ends a known slowdown."""
+        known = {rate[:2] for rate, _ in self._committed.slow_rates}
+        factors = {
+            station: factor
+            for station, factor in self.station_factors.items()
+            if factor < 1 or (station, station) in known
+        }
+        return collect_measured_rates(self.total.reports.values(), factors)
 
     def _build_mask(self, satellites: list[int]) -> BoolArray:
         mask = np.zeros(len(self._committed.silent), bool)
@@ -141,7 +153,7 @@ class EpochOutcome:
         dead_links = update_dead_links(
             self._committed.dead_links, self.get_reported(), self._missed_hops.values(), time_s
         )
-        measured = collect_measured_rates(self.total.reports.values())
+        measured = self._collect_measured_rates()
         slow_rates = update_slow_rates(
             self._committed.slow_rates, self.get_reported(), measured, (time_s, time_s)
         )
@@ -269,7 +281,7 @@ class EpochOutcome:
             **self._compute_final_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
-            measured_rates=collect_measured_rates(self.total.reports.values()) or msgspec.UNSET,
+            measured_rates=self._collect_measured_rates() or msgspec.UNSET,
             loss_share=self._loss_share or msgspec.UNSET,
             missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),
             silent=self._failures.silent,

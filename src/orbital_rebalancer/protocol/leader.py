@@ -40,6 +40,7 @@ from orbital_rebalancer.protocol.lookahead import (
     build_plan,
     prepare_epoch,
 )
+from orbital_rebalancer.protocol.measured_rates import measure_station_links
 from orbital_rebalancer.protocol.messages import (
     MAX_AMENDMENT_COUNT,
     PlanParts,
@@ -342,7 +343,12 @@ class Leader:
             outcome, round_header, self._verify_base_hashes, self._ground.receive_chunk
         )
         if missed_hops is not None:
-            outcome.add_missed_hops(missed_hops)
+            cluster: ClusterState = yield InspectCluster()
+            factors, slow_links = measure_station_links(
+                schedule.hops, len(plan.targets), cluster.measure_link, config.read_contact
+            )
+            outcome.station_factors |= factors
+            outcome.add_missed_hops(missed_hops + slow_links)
 
     def _send_restorations(self, tag: Tag, plan: Plan, ledger: TransferLedger) -> Effects[None]:
         """Send tiles from the ground archive. A station's hops end with their epoch."""

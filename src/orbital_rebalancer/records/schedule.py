@@ -13,7 +13,12 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.transfers import OpenTransfers
 
 MeasuredRate = tuple[int, int, float]
-"""(node, node, true rate over the planned one) of a link. Equal nodes stand for a processor."""
+"""(node, node, true rate over the planned one) of a link.
+
+Equal nodes stand for a satellite's processor, or for the slowest link that a station has used.
+"""
+MAX_REPORTED_RATE_COUNT = 6
+"""A report has room for this many."""
 
 
 class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):

@@ -122,7 +122,7 @@ class CandidateBuilder:
         """
         speeds = self.search.world.tiles_per_s.copy()
         for satellite, peer, factor in self.search.snapshot.slow_rates:
-            if satellite == peer and factor >= MIN_PLANNED_FACTOR:
+            if satellite == peer < len(speeds) and factor >= MIN_PLANNED_FACTOR:
                 speeds[satellite] *= factor
         return speeds
 

@@ -10,7 +10,7 @@ from scipy.sparse.csgraph import connected_components
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, LOOPBACK_CONTACT, HopKind
-from orbital_rebalancer.records.schedule import MeasuredRate, PlannerInput
+from orbital_rebalancer.records.schedule import MAX_REPORTED_RATE_COUNT, MeasuredRate, PlannerInput
 
 TIME_STEP_S = 2.0**-20
 """Hops start and end at multiples of this, which halves their size in the log."""
@@ -27,8 +27,8 @@ SLOW_LINK_RATIO = 4.0
 
 UNSEEN_QUANTILE = 0.01
 """Of the measured factors. An unmeasured crosslink is planned with it."""
-MIN_ASSUMED_FACTOR = 0.2
-"""Allowing for a lower factor would cost more than a lost round."""
+MIN_ASSUMED_RATIO = 0.2
+"""To the median factor. Allowing for a lower one would cost more than a lost round."""
 MEASUREMENT_AGE_S = 2.0
 """Reports leave about this long before their commit."""
 
@@ -138,19 +138,28 @@ def get_first_uplink_rates(world: World) -> FloatArray:
 
 
 def _discount_unmeasured_links(links: Links, snapshot: PlannerInput) -> None:
-    """If slow crosslinks are common, assume that one which no report has seen is slow too.
+    """If slow links are common, assume that one which no report has seen is slow too.
 
     A hop that is planned too fast loses its whole subtree (journal/true-rates.md).
     """
     factors, count = _find_factors(links, snapshot.slow_rates), len(snapshot.silent)
-    is_silent = np.append(snapshot.silent, True)
-    is_silent[list(snapshot.unconfirmed)] = True
-    is_unseen = is_silent[links.source.clip(max=count)] & is_silent[links.target.clip(max=count)]
+    ends = [node for rate in snapshot.slow_rates for node in {*rate[:2]} if node < count]
+    is_unknown = snapshot.silent | (np.bincount(ends, minlength=count) >= MAX_REPORTED_RATE_COUNT)
+    is_unknown = np.append(is_unknown, True)
+    is_unknown[list(snapshot.unconfirmed)] = True
+    is_unseen = is_unknown[links.source.clip(max=count)] & is_unknown[links.target.clip(max=count)]
     is_unseen |= links.start_s > snapshot.time_s - MEASUREMENT_AGE_S
+    is_unseen &= factors == 1
     is_crosslink = links.is_crosslink(count)
-    if len(seen := factors[is_crosslink & ~is_unseen & (factors >= MIN_ASSUMED_FACTOR)]):
+    if len(seen := factors[is_crosslink & ~is_unseen]):
+        seen = seen[seen >= MIN_ASSUMED_RATIO * np.median(seen)]
         assumed = np.quantile(seen, UNSEEN_QUANTILE, method="higher")
-        links.rate_bps[is_crosslink & is_unseen & (factors == 1)] *= assumed
+        links.rate_bps[is_crosslink & is_unseen] *= assumed
+    for station, peer, factor in snapshot.slow_rates:
+        if station == peer >= count:
+            links.rate_bps[is_unseen & (np.maximum(links.source, links.target) == station)] *= (
+                factor
+            )
 
 
 def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> Links:

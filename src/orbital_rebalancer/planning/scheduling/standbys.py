@@ -5,7 +5,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
@@ -30,6 +30,9 @@ STANDBY_ROUND_COUNT = 15
 
 HYSTERESIS_HOP_COUNT = 3
 """A standby keeps its role unless another satellite is over this many hops nearer."""
+
+MAX_REMOTE_HOP_COUNT = 3
+"""While satellites fail, the last standby may be this far from the leader."""
 
 
 def compute_role_energy(world: World, budget: EnergyBudget, cost: RoundCost) -> FloatArray:
@@ -61,7 +64,11 @@ def reserve_roles(
 
 
 def choose_standbys(
-    world: World, snapshot: PlannerInput, deadline_s: float, can_afford: BoolArray
+    world: World,
+    snapshot: PlannerInput,
+    deadline_s: float,
+    can_afford: BoolArray,
+    may_recruit: bool = True,
 ) -> tuple[int, ...]:
     """Return the nearest satellites of can_afford[N] whose classes other peers hold too."""
     assert snapshot.leader is not None
@@ -86,7 +93,30 @@ def choose_standbys(
     mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
     hop_counts = dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0]
     is_candidate = np.isfinite(hop_counts) & (hop_counts > 0) & is_redundant
-    is_candidate[list(snapshot.unconfirmed)] = False
+    is_candidate[list({*snapshot.unconfirmed} - {*snapshot.standbys})] = False
+    is_candidate &= may_recruit | np.isin(np.arange(count), snapshot.standbys)
     hop_counts[list(snapshot.standbys)] -= HYSTERESIS_HOP_COUNT + 0.5
     order = hop_counts.argsort(kind="stable")
-    return tuple(order[is_candidate[order]][:STANDBY_COUNT].tolist())
+    order = order[is_candidate[order]]
+    if snapshot.silent.any() and len(order) > STANDBY_COUNT:
+        order[STANDBY_COUNT - 1] = _choose_remote_standby(world, snapshot, order, hop_counts)
+        # A new standby takes over later, since it first needs the state. It must not delay another.
+        return tuple(
+            sorted(order[:STANDBY_COUNT].tolist(), key=lambda node: node not in snapshot.standbys)
+        )
+    return tuple(order[:STANDBY_COUNT].tolist())
+
+
+def _choose_remote_standby(
+    world: World, snapshot: PlannerInput, order: IntArray, hop_counts: FloatArray
+) -> int:
+    """Return the last standby: a near candidate whose plane is far from those of the other roles.
+
+    A partition that cuts off the leader usually includes the planes beside its own.
+    """
+    others, candidates = np.split(order, [STANDBY_COUNT - 1])
+    max_hop_count = max(hop_counts[candidates[0]], MAX_REMOTE_HOP_COUNT)
+    candidates, planes = candidates[hop_counts[candidates] <= max_hop_count], world.plane_indices
+    offsets = abs(planes[candidates, None] - planes[[snapshot.leader, *others]])
+    offsets = np.minimum(offsets, planes.max() + 1 - offsets).min(1)
+    return int(candidates[(offsets * (1 + np.isin(candidates, snapshot.standbys))).argmax()])
