@@ -190,6 +190,11 @@ class ModelServer:
     def restart_from_checkpoint(self, checkpoint: bytes, round_count: int) -> None:
         self._restart_optimizer(self._decode_checkpoint(checkpoint), round_count)
 
+    def inherit_schedule(self, round_count: int, sample_count: int) -> None:
+        """After a restart, let the step size and the average continue from the job's rounds."""
+        if round_count:
+            self.state |= build_scalars(mean_sample_count=sample_count / round_count)
+
     def _restart_optimizer(self, state: ServerState, round_count: int) -> None:
         self.state = state
         if round_count:

@@ -27,6 +27,8 @@ class StepSchedule(NamedTuple):
     """The summed weights of the job's rounds, including this one."""
     optimizer_progress: float
     """The same, since the optimizer's state was empty."""
+    inherited_progress: float
+    """The part of progress from before a restart. The average of the weights continues from it."""
 
 
 def compute_round_weight(recipe: Recipe, class_counts: IntArray | None) -> float:
@@ -48,7 +50,13 @@ def compute_schedule(
 ) -> StepSchedule:
     """Return the schedule of the round that follows state."""
     weight = compute_round_weight(recipe, class_counts)
-    progress = get_scalar(state, "progress", weight * get_scalar(state, "round_count"))
+    round_count, inherited = (
+        get_scalar(state, "round_count"),
+        get_scalar(state, "inherited_progress"),
+    )
+    if (mean_count := get_scalar(state, "mean_sample_count")) and recipe.critical_sample_count:
+        inherited = round_count * mean_count / (mean_count + recipe.critical_sample_count)
+    progress = get_scalar(state, "progress", inherited or weight * round_count)
     step_count = get_scalar(state, f"{recipe.algorithm}/step_count")
     earlier = get_scalar(state, f"{recipe.algorithm}/progress", weight * step_count)
     current = earlier + weight
@@ -59,8 +67,9 @@ def compute_schedule(
         rate_factor=math.pow(weight, RATE_WEIGHT_POWER) * warmup / divisor,
         average_decay=min(
             math.pow(recipe.average_decay, weight),
-            earlier / (current + recipe.average_ramp * weight),
+            (inherited + earlier) / (inherited + current + recipe.average_ramp * weight),
         ),
         progress=progress + weight,
         optimizer_progress=current,
+        inherited_progress=inherited,
     )

@@ -103,6 +103,8 @@ def _apply_optimizer(
     if recipe.critical_sample_count:
         optimizer_state |= build_scalars(progress=schedule.optimizer_progress)
         next_state |= build_scalars(progress=schedule.progress)
+    if schedule.inherited_progress:
+        next_state |= build_scalars(inherited_progress=schedule.inherited_progress)
     if decay := schedule.average_decay:
         next_state["average"] = parameters + decay * (get_published_parameters(state) - parameters)
     return next_state | add_prefix(optimizer_state, recipe.algorithm)

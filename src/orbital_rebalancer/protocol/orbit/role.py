@@ -418,6 +418,7 @@ class OrbitRole:
             self._server.restart_from_checkpoint(checkpoint, committed.round_count)
         else:
             self._server.restart_from_weights(grant.tensors, committed.round_count)
+        self._server.inherit_schedule(committed.round_count, committed.sample_count)
         state, time_s = self._state, self._courier.time_s
         expiry_s = min(grant.notice.expiry_s, compute_expiry_s(self._config.energy, time_s))
         self._replica = Replica(state=committed, notice=replace(grant.notice, expiry_s=expiry_s))
