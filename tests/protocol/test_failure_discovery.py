@@ -75,7 +75,9 @@ def test_suspicion_follows_a_dead_link_that_was_known_before():
     assert describe_failures(known) == ([2, 3], [2], [])
     known = known._replace(dead_links=dead_links)
     known = infer_failures(known, build_schedule(CHAIN[:2], CHAIN[:2]), [])
-    assert describe_failures(known) == ([2, 3], [], [])
+    assert describe_failures(known) == ([2, 3], [2], []), "the link's contact may have ended"
+    known = infer_failures(known, build_schedule(CHAIN, CHAIN), [])
+    assert describe_failures(known) == ([], [], [])
 
 
 def test_link_is_dead_until_a_report_omits_it_or_it_expires():

@@ -204,14 +204,14 @@ class FailureCheck:
     def _apply_earlier_links(
         self, dead_links: set[tuple[int, ...]], is_member: BoolArray, has_responded: BoolArray
     ) -> None:
-        """A link that stays dead makes an omitted satellite a suspect. A revived one clears it."""
+        """A link that stays dead makes an omitted satellite a suspect."""
         links, self._earlier_links = self._earlier_links, self._earlier_links[:0]
         witnesses, nodes = links.T
         is_dead = np.array([tuple(sorted(link)) in dead_links for link in links.tolist()], bool)
+        is_dead |= ~has_responded[witnesses]
         self._suspects[
-            nodes[self._silent[nodes] & ~is_member[nodes] & ~self._silent[witnesses]]
+            nodes[is_dead & self._silent[nodes] & ~is_member[nodes] & ~self._silent[witnesses]]
         ] = True
-        self._suspects[nodes[has_responded[witnesses] & ~is_dead]] = False
 
     def _check_evidence(
         self, plan: Plan, missed_hops: tuple[MissedHop, ...], has_responded: BoolArray

@@ -123,14 +123,12 @@ def infer_failures(
         if not is_link_blamed and missing.isdisjoint(path[1:]) and not known.suspects[path].any():
             suspects[path] = True
             new_links += links
-    revived = []
+    # Only its own report clears a suspect. A report also omits a dead link whose contact has ended.
     for first, second, _ in known.dead_links:
         for witness, node in ((first, second), (second, first)) if second < len(silent) else ():
-            if witness in responders and (first, second) not in dead_links:
-                revived.append(node)
-            elif silent[node] and node not in plan_parents and not silent[witness]:
+            is_omitted = witness in responders and (first, second) not in dead_links
+            if not is_omitted and silent[node] and node not in plan_parents and not silent[witness]:
                 suspects[node] = True  # The plan may have omitted the witness too.
-    suspects[revived] = False  # A carrier shows that it runs, so it needs no probe.
     expiries_s = {link[:2]: link[2] for link in known.failed_links if link[:2] not in working_links}
     expiries_s |= {_order_ends(*link): schedule.deadline_s + LINK_AVOIDANCE_S for link in new_links}
     failed_links = tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))

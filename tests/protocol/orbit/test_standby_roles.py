@@ -1,5 +1,6 @@
 """Failures do not multiply the leaders. Of two forks that meet, one stops but keeps its state."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from orbit_support import (
@@ -112,9 +113,9 @@ def test_resignation_of_an_earlier_appointment_frees_no_role():
         roles.appoint_standby(standby, 7)
     roles.dismiss_standby(2)
     roles.accept_resignation(2, 3)
-    assert roles.select_standbys((1, 2, 3)) == (1,)
+    assert roles.select_standbys((1, 2, 3), np.zeros(5, bool)) == (1,)
     roles.accept_resignation(2, 7)
-    assert roles.select_standbys((1, 3, 4)) == (1, 3)
+    assert roles.select_standbys((1, 3, 4), np.zeros(5, bool)) == (1, 3)
 
 
 def test_fork_with_fewer_samples_stops_although_it_has_more_rounds(job):

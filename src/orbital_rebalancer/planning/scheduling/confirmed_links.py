@@ -8,7 +8,9 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.planning.scheduling.links import Links
+from orbital_rebalancer.planning.scheduling.tree import Tree
 from orbital_rebalancer.records.schedule import PlannerInput
 
 MIN_FAILED_SHARE = 0.02
@@ -47,3 +49,25 @@ def select_reliable_links(
             is_needless |= labels[sources if is_inward else targets] == labels[snapshot.leader]
         is_dropped |= is_crosslink & ~is_trusted & is_needless
     return links.select(~is_dropped)
+
+
+def select_report_links(
+    links: Links, snapshot: PlannerInput, plan_links: Links, ready_s: FloatArray, end_s: float
+) -> Links:
+    """Return the links for reports. While links fail in orbit, they retrace their plans' paths.
+
+    A report on another path needs both to work. The plan's arrival has just proved its own.
+    """
+    reliable = select_reliable_links(links, snapshot, end_s, is_inward=True)
+    if snapshot.leader is None or not (snapshot.failed_links and len(plan_links.source)):
+        return reliable
+    parents = np.full(len(ready_s), -1)
+    parents[plan_links.target] = plan_links.source
+    is_reversed = (parents[links.source] == links.target) & (links.end_s >= end_s)
+    is_reversed &= links.start_s <= ready_s[links.source]
+    is_interrupted = ~np.isin(plan_links.target, links.source[is_reversed])
+    tree, can_retrace = Tree(plan_links.source, plan_links.target), np.zeros(len(ready_s), bool)
+    gaps = tree.propagate_times(is_interrupted.astype(float), np.zeros(len(is_interrupted)))
+    can_retrace[plan_links.target] = gaps == 0  # the maximum over each path
+    is_reliable = np.isin(links.contact, reliable.contact)
+    return links.select(np.where(can_retrace[links.source], is_reversed, is_reliable))

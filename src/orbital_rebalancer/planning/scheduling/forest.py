@@ -11,13 +11,20 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.broadcast import Broadcast, search_broadcast
-from orbital_rebalancer.planning.scheduling.confirmed_links import select_reliable_links
+from orbital_rebalancer.planning.scheduling.confirmed_links import (
+    select_reliable_links,
+    select_report_links,
+)
 from orbital_rebalancer.planning.scheduling.control_size import MessageSizes
 from orbital_rebalancer.planning.scheduling.links import (
     ROUNDING_MARGIN_S,
     Links,
     get_leader_links,
     search_arrivals,
+)
+from orbital_rebalancer.planning.scheduling.sum_buffers import (
+    choose_buffered_senders,
+    compute_buffered_times,
 )
 from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
 from orbital_rebalancer.records.arrays import HopKind
@@ -39,13 +46,24 @@ class Forest:
     deadline_s: float
     trains: BoolArray
     """The satellites that receive the model and send an update."""
+    buffered: BoolArray | bool = False
+    """The nodes whose sums are buffered, or whether to choose them.
+
+    A copy with fewer trainers keeps them, so that none of its reports has to start earlier.
+    """
 
     def __post_init__(self) -> None:
         links, self.members = self.reduce_links, self.reduce_links.target
         tree = Tree(links.source, links.target)
         sum_bits = self.sizes.cost.count_sum_bits(tree.sum_subtrees(self.trains))
         report_bits = self.sizes.reports.compute_hop_bits(links, tree)
-        reversed_times_s = compute_hop_times(tree, links, -self.deadline_s, sum_bits, report_bits)
+        arguments = tree, links, -self.deadline_s, sum_bits, report_bits
+        if self.buffered is True:
+            self.buffered = choose_buffered_senders(tree, links, len(self.broadcast.ready_s))
+        if isinstance(self.buffered, np.ndarray):
+            reversed_times_s, self.buffered = compute_buffered_times(*arguments, self.buffered)
+        else:
+            reversed_times_s = compute_hop_times(*arguments)
         end_s, start_s = (-time_s - links.light_s for time_s in reversed_times_s)
         end_s -= ROUNDING_MARGIN_S / 8
         reduce_hops = links.reverse_time().build_hops(
@@ -91,6 +109,10 @@ class ForestSearch:
         is_charged = snapshot.levels_wh > world.energy.get_floors(self.start_s)
         self.may_join = np.pad(is_charged & ~snapshot.silent, (0, self._is_station.sum()))
         self._may_relay = self.may_join | self._is_station
+        is_lossy = snapshot.loss_share > 0 and snapshot.leader is not None
+        self._buffers_sums = bool(
+            is_lossy and snapshot.repair_end_s is None and sizes.cost.update_bits > 0
+        )
         self._broadcasts: dict[bytes, Broadcast] = {}
         self.bottlenecks: tuple[int, ...] = ()
         """Contacts that tiles need. The search counts a sum twice there, and so avoids them."""
@@ -125,7 +147,7 @@ class ForestSearch:
         is_bounded, retry_count = np.zeros_like(may_join), 0
         while True:
             broadcast = self._search_broadcast(may_join)
-            links = self._search_reduce(broadcast.ready_s, is_bounded, deadline_s)
+            links = self._search_reduce(broadcast, is_bounded, deadline_s)
             is_member = self._is_station.copy()
             is_member[links.target] = True
             if not broadcast.includes_relays(is_member):
@@ -134,19 +156,20 @@ class ForestSearch:
             trains = (is_member & np.isfinite(broadcast.model.arrivals_s))[~self._is_station]
             ready_s = np.maximum(broadcast.ready_s[links.source], broadcast.ready_s[links.target])
             links = links._replace(end_s=np.minimum(links.end_s, -ready_s - links.light_s))
-            forest = Forest(broadcast, links, self.sizes, deadline_s, trains)
+            forest = Forest(broadcast, links, self.sizes, deadline_s, trains, self._buffers_sums)
             is_early = forest.departures_s[links.target] < ready_s
             if is_bounded.all() or not is_early.any():
                 return forest
             is_bounded[links.source[is_early]] = is_bounded[links.target[is_early]] = True
             is_bounded |= (retry_count := retry_count + 1) == MAX_RETRY_COUNT
 
-    def _search_reduce(self, ready_s: FloatArray, is_bounded: BoolArray, end_s: float) -> Links:
+    def _search_reduce(self, broadcast: Broadcast, is_bounded: BoolArray, end_s: float) -> Links:
         """Run the earliest-arrival search backwards in time, from end_s."""
+        ready_s = broadcast.ready_s
         links, is_ready = self.links, ready_s < end_s
         is_usable = self.may_join[links.source] & self._may_relay[links.target]
         links = links.select(is_usable & (links.start_s < end_s))
-        links = select_reliable_links(links, self.snapshot, end_s, is_inward=True)
+        links = select_report_links(links, self.snapshot, broadcast.plans.links, ready_s, end_s)
         links = links.delay_until(np.where(is_ready & ~is_bounded, -np.inf, ready_s)).reverse_time()
         sum_bits = float(self.sizes.cost.count_sum_bits(int(is_ready[~self._is_station].sum())))
         roots_s = np.where(self._is_station, -end_s, np.inf)

@@ -117,6 +117,6 @@ def _choose_remote_standby(
     others, candidates = np.split(order, [STANDBY_COUNT - 1])
     max_hop_count = max(hop_counts[candidates[0]], MAX_REMOTE_HOP_COUNT)
     candidates, planes = candidates[hop_counts[candidates] <= max_hop_count], world.plane_indices
-    offsets = abs(planes[candidates, None] - planes[[snapshot.leader, *others]])
+    offsets = abs(planes[candidates, None] - planes[np.array([snapshot.leader, *others])])
     offsets = np.minimum(offsets, planes.max() + 1 - offsets).min(1)
     return int(candidates[(offsets * (1 + np.isin(candidates, snapshot.standbys))).argmax()])

@@ -292,7 +292,8 @@ class OrbitLeader:
             return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
-        schedule = replace(schedule, standbys=self._tenure.roles.select_standbys(schedule.standbys))
+        standbys = self._tenure.roles.select_standbys(schedule.standbys, snapshot.silent)
+        schedule = replace(schedule, standbys=standbys)
         return replace(
             build_plan(state, schedule, result.wall_s),
             previous_hash=replica.head_hash,

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.records.lease_rules import STANDBY_COUNT
 
 
@@ -31,11 +32,16 @@ class StandbyRoles(msgspec.Struct):
         """Whether a notice could free a role."""
         return bool(self.succession or self.dismissed)
 
-    def select_standbys(self, candidates: tuple[int, ...]) -> tuple[int, ...]:
-        """Return the candidates that have a role, and the first others that find a vacant one."""
+    def select_standbys(self, candidates: tuple[int, ...], suspects: BoolArray) -> tuple[int, ...]:
+        """Return the candidates that have a role, and the first others that find a vacant one.
+
+        A leader that may not recruit keeps its standbys, even if the planner prefers others.
+        """
+        if self.succession and candidates:
+            return tuple(node for node in self.appointed if not suspects[node])
         vacancy_count = STANDBY_COUNT - len(self.appointed) - len(self.dismissed)
         others = [node for node in candidates if node not in self.appointed | self.dismissed]
-        recruits = [] if self.succession else others[: max(vacancy_count, 0)]
+        recruits = others[: max(vacancy_count, 0)]
         return tuple(node for node in candidates if node in self.appointed or node in recruits)
 
     def get_first_epoch(self, standby: int, epoch: int) -> int:

@@ -1,0 +1,99 @@
+"""How the forests of a leader in orbit limit what one failure costs."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    write_contacts,
+)
+from protocol.orbit.test_repair import LossyPlanner, finish_job
+
+from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.simulation.jobs import build_custom_job
+
+CHAIN_LENGTH = 20
+
+
+def build_chain_job(directory):
+    rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(CHAIN_LENGTH - 1)]
+    path = directory / "chain_sunlight.csv"
+    sunlight = [f"sat{index},0,9000" for index in range(CHAIN_LENGTH)]
+    path.write_text("\n".join(["satellite,start_s,end_s", *sunlight]))
+    settings = write_contacts(directory, [*rows, "gs0,sat0,0,9000,1e9"], ())
+    settings |= {"constellation.sunlight": str(path), "planner.policy": "none"}
+    return build_mesh_job(directory, **settings, **{"training.horizon_s": 20})
+
+
+def test_buffering_relay_keeps_a_broken_sum_from_the_others(tmp_path):
+    job = build_chain_job(tmp_path)
+
+    def count_first_contributors(planner):
+        plans = list_records(finish_job(build_cluster(job, [], planner)), Plan)
+        hops = next(plan for plan in plans if plan.round).schedule.hops
+        (hop,) = hops[(hops["kind"] == HopKind.REDUCE) & (hops["source"] == CHAIN_LENGTH - 1)]
+        break_s = float(hop["start_s"] + hop["end_s"]) / 2
+        fault = build_fault("link_drop", (CHAIN_LENGTH - 2, CHAIN_LENGTH - 1), break_s, 9000)
+        cluster = finish_job(build_cluster(job, [fault], planner))
+        assert get_violation_codes(cluster) == set()
+        commit = next(item for item in list_records(cluster, Commit) if item.leader is not None)
+        return round((1 - commit.loss_share) * CHAIN_LENGTH)
+
+    assert count_first_contributors(None) == 1
+    assert count_first_contributors(LossyPlanner(job.planner)) >= 0.9 * CHAIN_LENGTH
+
+
+@pytest.fixture(scope="module")
+def mesh():
+    """The planner of 120 satellites, and the snapshot of a leader that has no suspect."""
+    settings = {
+        "constellation.planes": 10,
+        "constellation.satellites_per_plane": 12,
+        "constellation.altitude_km": 550,
+        "links.max_range_km": 4500,
+        "links.terminal_count": 4,
+        "training.samples_per_round": "auto",
+        "training.min_participation": 0.9,
+        "training.aggregator": "orbit",
+        "planner.policy": "none",
+        "data.skew": "iid",
+        "data.tiles_per_satellite": 40,
+    }
+    planner = build_custom_job(settings).planner
+    return planner, replace(planner.build_initial_snapshot(), leader=0)
+
+
+def test_reports_retrace_their_plans_while_links_fail(mesh):
+    planner, snapshot = mesh
+
+    def count_detours(failed_links):
+        hops = planner.schedule_epoch(replace(snapshot, failed_links=failed_links)).hops
+        plans = hops[hops["kind"] == HopKind.BROADCAST][["target", "source"]].tolist()
+        reports = hops[hops["kind"] == HopKind.REDUCE][["source", "target"]].tolist()
+        assert len(reports) > 100
+        return len({*reports} - {*plans})
+
+    assert count_detours(((60, 61),)) == 0 < count_detours(())
+
+
+def test_last_standby_moves_to_a_distant_plane_while_satellites_fail(mesh):
+    planner, snapshot = mesh
+    world, can_afford = planner.world, np.ones(120, bool)
+
+    def sum_plane_offsets(silent):
+        total = 0
+        for leader in range(12):
+            standbys = choose_standbys(
+                world, replace(snapshot, leader=leader, silent=silent), 1.0, can_afford
+            )
+            plane = int(world.plane_indices[standbys[-1]])
+            total += min(plane, 10 - plane)
+        return total
+
+    assert sum_plane_offsets(np.arange(120) == 100) > sum_plane_offsets(snapshot.silent)
