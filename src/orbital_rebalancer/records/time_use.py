@@ -21,12 +21,23 @@ class TimeUse(NamedTuple):
     """Leases, handovers and the final checkpoints, which lie outside all epochs."""
 
 
-def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) -> TimeUse:
+def split_epoch_time(
+    schedule: Schedule,
+    end_s: float,
+    contacts: RecordArray,
+    reserved_hops: RecordArray | None = None,
+) -> TimeUse:
     """Split the time from schedule.start_s to end_s, at which the next epoch starts.
 
-    contacts are CONTACT rows. A hop occupies its link until it has arrived.
+    contacts are CONTACT rows. A hop occupies its link until it has arrived. Of reserved_hops,
+    which earlier plans have made, the downlinks count: the ground may be waiting for their tiles.
     """
     hops, training, total_s = schedule.hops, schedule.training, end_s - schedule.start_s
+    if schedule.ground_round:  # The downlinks are busy meanwhile, but the round sets the pace.
+        return TimeUse(total_s)
+    if reserved_hops is not None and len(reserved_hops):
+        is_downlink = reserved_hops["target"] >= len(schedule.eligible)
+        hops = np.concatenate((hops, reserved_hops[is_downlink]))
     if schedule.exchange and schedule.recipe:  # The ground waits for no training.
         training = training[:0]
     else:
@@ -37,8 +48,6 @@ def split_epoch_time(schedule: Schedule, end_s: float, contacts: RecordArray) ->
     arrivals_s[has_contact] += contacts["light_s"][hops["contact"][has_contact]]
     ends_s = np.maximum.accumulate(np.append(schedule.start_s, arrivals_s.clip(max=end_s)))
     link_s = float((ends_s[1:] - np.maximum(hops["start_s"], ends_s[:-1])).clip(0).sum())
-    if ground_round := schedule.ground_round:  # The ground trains while its downlinks are busy.
-        return TimeUse(total_s - (rest_s := max(end_s - ground_round.end_s, 0)), rest_s)
     if len(training) == 0:
         epoch_s = schedule.deadline_s - schedule.start_s
         is_paused = 2 * schedule.paused_satellite_s > epoch_s * len(schedule.eligible)

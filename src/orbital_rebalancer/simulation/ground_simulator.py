@@ -13,7 +13,8 @@ from orbital_rebalancer.simulation.simulator import FAULT_STEP_COUNT, Simulation
 GROUND_SEEDS = range(14_000_000, 15_000_000)
 FAULT_EPOCH_COUNT = 24
 """Most epochs have no plan for the satellites, so the faults last longer than in other seeds."""
-RECOVERY_EPOCH_COUNT = 150
+RECOVERY_S = 4000.0
+"""A failed link is avoided for minutes, and the slowest job needs several passes for a tile."""
 
 GROUND_JOB: dict[str, Any] = {
     "planner.policy": "downlink",
@@ -75,7 +76,7 @@ class GroundSimulation(Simulation):
         tile_counts = (state.ownership.ground_counts.sum() for state in (first, committed))
         if next(tile_counts) < next(tile_counts) or not committed.ownership.counts[0].any():
             self._supplied = self._supplied or committed
-        assert committed.epoch < first.epoch + RECOVERY_EPOCH_COUNT, (
+        assert committed.time_s < first.time_s + RECOVERY_S, (
             f"no recovery by epoch {committed.epoch}: the ground owns "
             f"{committed.ownership.ground_counts.tolist()} at version {committed.model_version}"
         )

@@ -13,9 +13,15 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.ground.routes import DownlinkRouter, Request, reserve_request
+from orbital_rebalancer.planning.ground.routes import (
+    SCARCE_SHARE,
+    DownlinkRouter,
+    Request,
+    reserve_request,
+)
 from orbital_rebalancer.planning.restoration_planner import SPENDABLE_ENERGY_SHARE
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.paths import label_components
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.routing.state import RoutingState
@@ -38,11 +44,23 @@ from orbital_rebalancer.scenario.schema import Scenario
 MIN_WINDOW_TILE_COUNT, MAX_WINDOW_TILE_COUNT = 4, 12
 MIN_WINDOW_S, MAX_WINDOW_S = 5.0, 60.0
 """A plan reserves a downlink for half of the time so far, between the larger bound of each pair."""
+LOOKAHEAD_S = 900.0
+"""A scarce class may reserve the downlinks that open within this time."""
 MIN_FOREST_S = 2.0
 FOREST_GROWTH_RATIO = 4
 """A plan gets MIN_FOREST_S to go out and return, and then this ratio more until it succeeds."""
 SOURCE_STREAM = 0xD0
 """Separates the random stream of the sources from the seed's other uses."""
+
+
+def count_class_tiles(snapshot: PlannerInput) -> IntArray:
+    """Return the tiles of each class that the ground owns, or that are on their way to it."""
+    rows = snapshot.open_transfers.list_unsettled()
+    rows = rows[rows["target"] >= len(snapshot.silent)]
+    counts = np.bincount(rows["class_index"], rows["tile_count"], snapshot.held_counts.shape[1])
+    return counts.astype(np.int64) + (
+        0 if snapshot.ground_counts is None else snapshot.ground_counts
+    )
 
 
 def _delay_busy_links(links: Links, snapshot: PlannerInput) -> Links:
@@ -86,8 +104,9 @@ class DownlinkScheduler:
         time_s, count = snapshot.time_s, self._count
         links = self._list_links(snapshot, time_s + MIN_FOREST_S)
         downlinks = links.select((links.target >= count) & (links.start_s < time_s + MIN_FOREST_S))
-        if len(downlinks.contact) == 0 and self._world.contacts.is_computed:
-            return None  # Only a table has uplinks at other times than downlinks.
+        is_table = not self._world.contacts.is_computed  # Its uplinks may lack a downlink.
+        if not (len(downlinks.contact) or is_table or snapshot.silent.any()):
+            return None
         window_s = self._choose_window(time_s, downlinks)
         requests = self._select_requests(snapshot, None, window_s, max_class_count)
         contacts = self._world.contacts.rows[[key for item in requests for key in item.contacts]]
@@ -95,13 +114,13 @@ class DownlinkScheduler:
         if requests and len(downlinks.contact):
             is_needed = (transfer_counts > 0) | polls_all
             is_needed[downlinks.source] = True
-            if draft := self._draft_plan(snapshot, is_needed, transfer_counts, window_s):
+            if draft := self._draft_plan(snapshot, is_needed, transfer_counts, 0.0):
                 reservations = self._build_reservations(snapshot, draft, window_s)[1]
                 if sum(reserve_request(reservations, request) for request in requests):
                     return self._build_schedule(snapshot, draft, reservations)
         # The plan needs other relays, or only a report can reveal tiles or clear a suspect.
-        has_reservations = len(snapshot.open_transfers.hops) > 0
-        max_wait_s = window_s if has_reservations else self._scenario.training.contact_wait_s
+        may_wait = is_table and len(snapshot.open_transfers.hops) == 0
+        max_wait_s = self._scenario.training.contact_wait_s if may_wait else 0.0
         transfer_counts = np.maximum(transfer_counts, 1)
         if draft := self._draft_plan(snapshot, np.ones(count, bool), transfer_counts, max_wait_s):
             reservations = self._build_reservations(snapshot, draft, window_s)[1]
@@ -121,6 +140,21 @@ class DownlinkScheduler:
         links = links.select((links.source < self._count) & (links.rate_bps > 0))
         return _delay_busy_links(links, snapshot)
 
+    def _list_route_links(
+        self, snapshot: PlannerInput, plan_end_s: float, window_s: float
+    ) -> Links:
+        """Return the links that are open during the plan, and later downlinks that they lead to."""
+        world, count, open_s = self._world, self._count, plan_end_s + MIN_FOREST_S
+        counts = count_class_tiles(snapshot)
+        is_scarce = counts.min() < SCARCE_SHARE * counts.mean()
+        links = self._list_links(snapshot, open_s + is_scarce * LOOKAHEAD_S)
+        is_open = links.start_s < open_s
+        labels = label_components(links.select(is_open), len(world.node_names))
+        is_later = (links.target >= count) & np.isin(labels[links.source], labels[count:])
+        ends_s = np.maximum(links.start_s * ~is_open, plan_end_s) + window_s
+        links = links._replace(end_s=np.minimum(links.end_s, ends_s.clip(max=world.contacts.end_s)))
+        return links.select(is_open | is_later)
+
     def _draft_plan(
         self,
         snapshot: PlannerInput,
@@ -128,7 +162,10 @@ class DownlinkScheduler:
         transfer_counts: IntArray,
         max_wait_s: float,
     ) -> RoundDraft | None:
-        """Return the shortest epoch with members among is_needed[N], or with probes."""
+        """Return the shortest epoch with members among is_needed[N], or with probes.
+
+        Beyond the time that its messages take, it waits up to max_wait_s for contacts.
+        """
         sizes = reserve_sizes(snapshot, NO_TENSORS, transfer_counts)
         plans, reports = (size._replace(satellite_bits=size[0] * is_needed) for size in sizes[:2])
         sizes = sizes._replace(plans=plans, reports=reports)
@@ -136,6 +173,7 @@ class DownlinkScheduler:
         is_ground_link = ~links.is_crosslink(self._count)
         rate_bps = links.rate_bps[is_ground_link & (links.rate_bps > 0)].min(initial=math.inf)
         wait_s = MIN_FOREST_S + float(plans.satellite_bits.sum() + plans.shared_bits) / rate_bps
+        max_wait_s = max(max_wait_s, FOREST_GROWTH_RATIO * wait_s)
         max_wait_s = min(max_wait_s, self._scenario.training.horizon_s - snapshot.time_s)
 
         def draft_reports(search: ForestSearch) -> RoundDraft:
@@ -150,14 +188,15 @@ class DownlinkScheduler:
             search.may_join[: self._count] &= is_needed
             draft = fit_draft(search, draft_reports)
             assert draft, "a forest without members is always affordable"
-            draft = draft.add_probes(self._world, self._hide_busy_links(snapshot))
+            draft = draft.add_probes(self._world, self._hide_busy_suspects(snapshot, draft))
             if len(draft.hops) or wait_s >= max_wait_s or not is_ground_link.any():
                 return draft if len(draft.hops) else None
             wait_s *= FOREST_GROWTH_RATIO
 
-    def _hide_busy_links(self, snapshot: PlannerInput) -> PlannerInput:
-        """Only the suspects without a reservation are probed, since a probe takes any link."""
+    def _hide_busy_suspects(self, snapshot: PlannerInput, draft: RoundDraft) -> PlannerInput:
+        """A probe takes any link, so a suspect gets none while it has a reservation."""
         hops = snapshot.open_transfers.hops
+        hops = hops[hops["start_s"] < draft.forest.deadline_s]
         is_busy = np.isin(np.arange(self._count), (hops["source"], hops["target"]))
         return replace(snapshot, silent=snapshot.silent & ~is_busy)
 
@@ -171,10 +210,8 @@ class DownlinkScheduler:
         if draft is not None:
             margins_wh, starts_s = draft.margins_wh, draft.forest.arrivals_s[:count]
             plan_end_s = draft.forest.deadline_s
-        end_s = min(plan_end_s + window_s, world.contacts.end_s)
-        links = self._list_links(snapshot, end_s)
-        # A later contact gets its own plan, since its satellites may be out of reach now.
-        links = links.select(links.start_s < plan_end_s + MIN_FOREST_S)
+        links = self._list_route_links(snapshot, plan_end_s, window_s)
+        end_s = float(links.end_s.max(initial=plan_end_s))
         sent_counts = count_transferred(
             snapshot.open_transfers.list_unsettled(), snapshot.held_counts.shape
         )[0]
@@ -203,10 +240,9 @@ class DownlinkScheduler:
             rng = np.random.default_rng([self._scenario.seed, SOURCE_STREAM, snapshot.epoch])
         rows = self._world.contacts.rows[contacts := reservations.links.contact]
         is_short = (rows["end_s"] - rows["start_s"]).clip(max=window_s) < reservations.costs.tile_s
-        class_counts = (snapshot.held_counts - state.held_counts).sum(0)
-        class_counts += 0 if snapshot.ground_counts is None else snapshot.ground_counts
-        router = DownlinkRouter(state, reservations, rng)
-        return list(router.select_requests(class_counts, max_count, {*contacts[is_short].tolist()}))
+        later_s = (draft.forest.deadline_s if draft else snapshot.time_s) + MIN_FOREST_S
+        arguments = count_class_tiles(snapshot), max_count, later_s, {*contacts[is_short].tolist()}
+        return list(DownlinkRouter(state, reservations, rng).select_requests(*arguments))
 
     def _build_schedule(
         self, snapshot: PlannerInput, draft: RoundDraft, reservations: Reservations

@@ -25,9 +25,11 @@ from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 MAX_EPOCH_COUNT = 600
 """After these epochs, tiles and samples are assumed to go on at their mean rates."""
 MAX_TIME_RATIO = 1e6
-REFERENCE_SAMPLE_COUNT = 200
-JITTER_TILE_RATIO = 1.0
-"""With color jitter, a tile is worth this many of the predictor's."""
+REFERENCE_SAMPLE_COUNT, SAMPLE_RATIO = 200, 1.8
+"""The job needs this ratio of the samples that rounds of that size would need on its final tiles.
+
+The earlier rounds had fewer tiles. See journal/ground-training.md.
+"""
 
 
 class GroundRollout:
@@ -45,7 +47,7 @@ class GroundRollout:
         self.recipe = planner.rounds.get_final_recipe()
         self._predictor = build_predictor(planner.scenario, planner.profile, self.recipe)
         self._schedules: list[Schedule] = []
-        self._sample_count = 0
+        self._sample_count, self._parts_s = 0, np.zeros(len(TimeUse()))
         self._error: InfeasibleError | None = None
 
     def _predict_progress(self, time_ratio: float = 1.0) -> float:
@@ -56,9 +58,8 @@ class GroundRollout:
             self._limit_ratio(time_ratio) * counts, self._tile_counts
         )
         total = min(REFERENCE_SAMPLE_COUNT, held_counts.sum())
-        held_counts *= JITTER_TILE_RATIO
         round_count = predict_held_rounds(self._predictor, held_counts[None], total, "quota")
-        return float(time_ratio * self._sample_count / (total * round_count))
+        return float(time_ratio * self._sample_count / (SAMPLE_RATIO * total * round_count))
 
     def _limit_ratio(self, time_ratio: float) -> float:
         """Return the growth of the downlinked tiles that training.energy_budget_wh pays for."""
@@ -78,6 +79,8 @@ class GroundRollout:
                 self._error = error
                 return
             self._schedules.append(schedule)
+            contacts, hops = planner.world.contacts.rows, self.snapshot.open_transfers.hops
+            self._parts_s += split_epoch_time(schedule, schedule.deadline_s, contacts, hops)
             snapshot = advance_snapshot(self.snapshot, schedule, planner.world)
             self.snapshot = expect_captures(self._orbit, snapshot, snapshot.time_s)
             self._sample_count += int(schedule.get_trainer_counts().sum())
@@ -116,9 +119,8 @@ class GroundRollout:
         moves = np.concatenate([np.zeros(0, TRANSFER), *(item.transfers for item in schedules)])
         energy_wh = tile_ratio * self._sum_past_energy()
         rounds = [schedule for schedule in schedules if schedule.has_round]
-        round_count, contacts = round(time_ratio * len(rounds)), world.contacts.rows
-        parts_s = np.sum([split_epoch_time(s, s.deadline_s, contacts) for s in schedules], 0)
-        time_use = TimeUse(*(time_ratio * parts_s).tolist())
+        round_count = round(time_ratio * len(rounds))
+        time_use = TimeUse(*(time_ratio * self._parts_s).tolist())
         return Forecast(
             mission_time_s=end_s,
             interval_s=(end_s / spread, min(end_s * spread, 1e9)),

@@ -34,7 +34,7 @@ MIN_ROUND_SHARE = 0.01
 MAX_IDLE_SHARE = 0.05
 """Without further tiles, a round follows the last one after this share of the mission time."""
 REUSE_SETTINGS: dict[str, Any] = {"replay_share": 0.0, "color_jitter": 0.05}
-SHAMPOO_REUSE_SETTINGS = {"weight_decay": 0.12, "rate_decay": 0.01}
+SHAMPOO_REUSE_SETTINGS = {"weight_decay": 0.12, "rate_decay": 0.04}
 """Both apply once the tiles are reused, unless the scenario has a key for them."""
 SAMPLE_STREAM = 0x6D
 """Separates the random stream of the sample counts from the seed's other uses."""

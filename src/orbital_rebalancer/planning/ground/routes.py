@@ -14,6 +14,8 @@ from orbital_rebalancer.planning.routing.state import RoutingState
 
 MAX_TRANSFERS_PER_CLASS = 2
 """On one downlink of one plan. Larger transfers keep the plan small on a fast link."""
+SCARCE_SHARE, STOCK_SHARE = 0.6, 1.5
+"""A class below the first share of the mean count also takes later contacts, up to the second."""
 MAX_SOURCE_COUNT = 3
 """The sources that are tried for one transfer."""
 
@@ -60,19 +62,26 @@ class DownlinkRouter:
         self._downlinks = [item for item in reservations.channels.values() if item.target >= count]
 
     def select_requests(
-        self, class_counts: IntArray, max_class_count: int, short_contacts: set[int]
+        self, class_counts: IntArray, max_class_count: int, later_s: float, short_contacts: set[int]
     ) -> Iterator[Request]:
         """Reserve and yield requests, until every class has max_class_count tiles.
 
-        class_counts are on the ground or on their way. Only the short_contacts, which cannot carry
-        a whole tile, begin one that they cannot complete.
+        class_counts are on the ground or on their way. A contact that opens after later_s takes
+        only scarce classes, whose sources may be out of reach by then. Only the short_contacts,
+        which cannot carry a whole tile, begin one that they cannot complete.
         """
         yield from self._continue_transfers()
         class_counts, downlinks = class_counts.copy(), self._downlinks
+        mean_count = float(class_counts.mean())
+        stock_count = min(math.ceil(STOCK_SHARE * mean_count), max_class_count)
+        stock_counts = stock_count * (class_counts < SCARCE_SHARE * mean_count)
         max_transfer_count = MAX_TRANSFERS_PER_CLASS * len(class_counts)
         sizes = {
             item.contact: math.ceil(_sum_gaps(item) / item.tile_s / max_transfer_count)
             for item in downlinks
+        }
+        later_contacts = {
+            item.contact for item in downlinks if item.gaps and item.gaps[0][0] > later_s
         }
         while downlinks := [
             item
@@ -80,7 +89,8 @@ class DownlinkRouter:
             if item.gaps and (item.contact in short_contacts or _has_tile_gap(item))
         ]:
             downlink = min(downlinks, key=lambda item: item.gaps[-1][0])
-            tile_counts = np.minimum(max_class_count - class_counts, sizes[downlink.contact])
+            max_counts = stock_counts if downlink.contact in later_contacts else max_class_count
+            tile_counts = np.minimum(max_counts - class_counts, sizes[downlink.contact])
             order = class_counts.argsort(kind="stable").tolist()
             requests = (self._open_transfer(downlink, key, int(tile_counts[key])) for key in order)
             if request := next(filter(None, requests), None):
@@ -107,8 +117,10 @@ class DownlinkRouter:
                         break
 
     def _open_transfer(self, downlink: Channel, class_index: int, max_count: int) -> Request | None:
+        if max_count <= 0:
+            return None
         held_counts, costs_s = self._held_counts[:, class_index], self._search_tree(downlink)[0]
-        sources = np.flatnonzero((held_counts > 0) & np.isfinite(costs_s) & (max_count > 0))
+        sources = np.flatnonzero((held_counts > 0) & np.isfinite(costs_s))
         keys = costs_s[sources]
         if self._rng is not None:
             keys = self._rng.exponential(size=len(sources)) / held_counts[sources]

@@ -60,7 +60,9 @@ def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray
         "recovery_s": end_s - planned_end_s + outage_s,
         "store_and_forward_s": _clip_rounding_error(gap_s - outage_s),
     }
-    time_use = TimeUse() if has_failed else split_epoch_time(schedule, planned_end_s, contacts)
+    time_use, reserved_hops = TimeUse(), epoch.previous.ledger.transfers.hops
+    if not has_failed:
+        time_use = split_epoch_time(schedule, planned_end_s, contacts, reserved_hops)
     if schedule.exchange and schedule.recipe:  # The three phases of FedBuff overlap.
         phases = Phases(training_s=planned_end_s - schedule.start_s)
     elif epoch.commit.get_round() is None:
