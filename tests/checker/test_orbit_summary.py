@@ -4,8 +4,10 @@ import json
 import shutil
 import sqlite3
 from contextlib import closing, nullcontext
+from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 from checker.conftest import SETTINGS, record_run
 from checker.recording import get_codes
@@ -25,7 +27,7 @@ from orbital_rebalancer.records.history import (
 )
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs import log_reader
+from orbital_rebalancer.runs import batteries, log_reader
 from orbital_rebalancer.runs.batteries import LevelReplay, build_energy_model
 from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.log_summary import read_summary, summarize_log
@@ -134,6 +136,9 @@ def test_battery_levels_omit_the_plans_that_never_reached_a_satellite(forked_dir
     levels_wh, min_levels_wh = LevelReplay(directory, world).integrate_until(end_s)
     assert levels_wh == pytest.approx(debited.end_levels_wh, abs=1e-6)
     assert min_levels_wh == pytest.approx(debited.min_levels_wh, abs=1e-6)
+    with mock.patch.object(batteries, "SLICE_LOAD_COUNT", 100):
+        sliced = LevelReplay(directory, world).integrate_until(end_s)
+    assert np.array(sliced) == pytest.approx(np.array([levels_wh, min_levels_wh]), abs=1e-6)
 
 
 def edit_facts(directory, fact_type, edit):

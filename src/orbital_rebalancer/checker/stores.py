@@ -27,6 +27,7 @@ from orbital_rebalancer.records.references import (
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
+    Compacted,
     JournalRecord,
     SegmentAdded,
     SegmentSalvaged,
@@ -124,6 +125,8 @@ def _read_journal(files: StoreFiles, size: int) -> tuple[list[JournalRecord], Da
     records = [_DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames]
     byte_count = frames[-1][1] if frames else 0
     has_bad_frames = byte_count > sum(stop - first for first, stop in frames)
+    if records and isinstance(records[0], Compacted):
+        byte_count += records[0].count_removed_bytes(frames[0][1])
     return records, DamageEvidence(byte_count, has_bad_frames or has_errors)
 
 

@@ -24,7 +24,11 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH, limit_progress
-from orbital_rebalancer.records.lease_rules import CHECKPOINT_SHARE, FINAL_REPORT_COUNT
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    FINAL_REPORT_COUNT,
+    MAX_CHECKPOINT_ROUND_COUNT,
+)
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -245,6 +249,10 @@ class CostModel:
             bits = count_checkpoint_bits(self.scenario, self.options[0].demand.cost)
             # After 1 / CHECKPOINT_SHARE rounds, the count grows with the log of the rounds.
             due_count = math.log1p(CHECKPOINT_SHARE * round_count) / CHECKPOINT_SHARE
+            capped_count = round_count - MAX_CHECKPOINT_ROUND_COUNT / CHECKPOINT_SHARE
+            if capped_count > 0:  # From then on, it grows linearly again.
+                due_count = math.log1p(MAX_CHECKPOINT_ROUND_COUNT) / CHECKPOINT_SHARE
+                due_count += capped_count / MAX_CHECKPOINT_ROUND_COUNT
             link_count = ((timeline.downlink_bps > 0) & self.cohorts.is_member).sum(1).mean()
             count = min(due_count, link_count * active_s * downlink_bps / bits) + STREAK_LENGTH
             # During a lease, snapshot.spent_wh includes the reserve for the final reports.

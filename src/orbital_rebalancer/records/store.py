@@ -6,6 +6,8 @@ In a job that began before format version 8, it holds records. The journal is a 
 payload length (u32), CRC-32 of the payload (u32), MessagePack payload. A reader skips invalid
 bytes up to the next valid frame. The records change the index in order. A segment that no record
 names may still hold unreleased tiles, which their checksums identify.
+
+A journal's byte count is its size plus what compactions have removed, so it never decreases.
 """
 
 import math
@@ -200,4 +202,15 @@ class Gauge(NamedTuple):
     clock_s: float = 0.0
 
 
-JournalRecord = SegmentAdded | TilesRemoved | SegmentSalvaged | TransferBuffer | Account
+class Compacted(msgspec.Struct, frozen=True, tag="compacted"):
+    """The first record. The state_byte_count bytes after it replace a journal of byte_count."""
+
+    epoch: int
+    byte_count: int
+    state_byte_count: int
+
+    def count_removed_bytes(self, frame_stop: int) -> int:
+        return self.byte_count - frame_stop - self.state_byte_count
+
+
+JournalRecord = Compacted | SegmentAdded | TilesRemoved | SegmentSalvaged | TransferBuffer | Account

@@ -5,12 +5,16 @@ finished, or if its history is lost, the level of a satellite that was silent is
 """
 
 import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import fields
-from functools import cached_property
+from functools import cached_property, reduce
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.spool import Spool, SpooledTable
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.true_battery import TrueBattery
 from orbital_rebalancer.constellation.true_rates import TrueRates
@@ -23,6 +27,9 @@ from orbital_rebalancer.runs.log_guard import read_stored_payloads
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.logged_facts import LoggedFacts
 from orbital_rebalancer.scenario.faults import Fault
+
+SLICE_LOAD_COUNT = 2**19
+"""A longer interval is integrated in slices of about this many loads."""
 
 
 def build_energy_model(world: WorldRecord) -> EnergyModel:
@@ -62,21 +69,27 @@ def _list_shortfalls(energy: EnergyModel, logged: list[ScheduledFault]) -> Recor
     return np.array(rows, LOAD)
 
 
-def _read_charged_loads(directory: RunDirectory, energy: EnergyModel) -> RecordArray:
-    """Return the LOAD rows of all plans, bundles and standbys, and of the missing income."""
+def _read_charged_loads(directory: RunDirectory, energy: EnergyModel) -> Iterator[RecordArray]:
+    """Yield the LOAD rows of all plans, bundles and standbys, and of the missing income."""
     facts, groups = LoggedFacts(directory), dict[tuple[int, int], list[RecordArray]]()
+    spool, refused = Spool(), defaultdict(list)
     for record in map(decode_log_record, read_stored_payloads(directory)):
         facts.add_record(record)
         if isinstance(record, Plan):
-            groups[record.epoch, record.attempt] = _group_loads(energy, record.schedule)
+            groups[record.epoch, record.attempt] = list(
+                map(spool.store_array, _group_loads(energy, record.schedule))
+            )
     facts.add_older_history()
     for epoch, attempt, satellite, admission in facts.refusals:
-        group = groups[epoch, attempt]
         for index in range(admission):
-            group[index] = group[index][group[index]["satellite"] != satellite]
-    tables = (loads for group in groups.values() for loads in group)
-    shortfalls = _list_shortfalls(energy, facts.list_income_faults())
-    return np.concatenate((facts.list_bundle_loads(), shortfalls, *tables), dtype=LOAD)
+            refused[epoch, attempt, index].append(satellite)
+    for key, group in groups.items():
+        for index, loads in enumerate(group):
+            satellites = refused.get((*key, index))
+            yield loads[~np.isin(loads["satellite"], satellites)] if satellites else loads
+            spool.count_read(loads.nbytes)
+    yield facts.list_bundle_loads()
+    yield _list_shortfalls(energy, facts.list_income_faults())
 
 
 class LevelReplay:
@@ -84,9 +97,15 @@ class LevelReplay:
 
     def __init__(self, directory: RunDirectory, world: WorldRecord) -> None:
         self._energy, self._reserve_wh = build_energy_model(world), world.reserve_wh
-        loads = _read_charged_loads(directory, self._energy)
-        self._later_loads, self._active_loads = loads[loads["start_s"].argsort()], loads[:0]
-        self._starts_s = self._later_loads["start_s"].copy()
+        self._loads, self._active_loads = SpooledTable(Spool(), LOAD), np.empty(0, LOAD)
+        """The table's key is the second in which a load starts."""
+        self._slice_ends_s: list[float] = []
+        for loads in filter(len, _read_charged_loads(directory, self._energy)):
+            self._loads.append_rows(loads, np.floor(loads["start_s"]).astype(np.int64))
+            if self._loads.row_count > SLICE_LOAD_COUNT * (len(self._slice_ends_s) + 1):
+                self._slice_ends_s.append(float(loads["start_s"].min()))
+        self._loads.flush_rows()
+        self._slice_ends_s.sort()
         self._time_s, self._levels_wh = 0.0, world.initial_wh
 
     def integrate_until(self, end_s: float) -> tuple[FloatArray, FloatArray]:
@@ -94,14 +113,21 @@ class LevelReplay:
 
         Neither is below the reserve, where a satellite refuses even the plans that it is charged.
         """
-        start_s, end_s = self._time_s, max(end_s, self._time_s)
-        first, stop = self._starts_s.searchsorted([start_s, end_s])
-        loads = np.concatenate([self._active_loads, self._later_loads[first:stop]])
+        end_s, ends_s = max(end_s, self._time_s), self._slice_ends_s
+        ends_s = ends_s[bisect_right(ends_s, self._time_s) : bisect_left(ends_s, end_s)]
+        min_levels_wh = reduce(np.minimum, map(self._integrate_slice, [*ends_s, end_s]))
+        self._levels_wh = np.maximum(self._levels_wh, self._reserve_wh)
+        return self._levels_wh, np.maximum(min_levels_wh, self._reserve_wh)
+
+    def _integrate_slice(self, end_s: float) -> FloatArray:
+        start_s = self._time_s
+        loads = self._loads.select_rows(range(math.floor(start_s), math.floor(end_s) + 1))
+        loads = loads[(start_s <= loads["start_s"]) & (loads["start_s"] < end_s)]
+        loads = np.concatenate([self._active_loads, loads])
         trajectory = self._energy.integrate(self._levels_wh, start_s, end_s, loads)
         self._active_loads = loads[loads["end_s"] > end_s]
-        self._time_s = end_s
-        self._levels_wh = np.maximum(trajectory.end_levels_wh, self._reserve_wh)
-        return self._levels_wh, np.maximum(trajectory.min_levels_wh, self._reserve_wh)
+        self._time_s, self._levels_wh = end_s, trajectory.end_levels_wh
+        return trajectory.min_levels_wh
 
 
 class BatterySeries:

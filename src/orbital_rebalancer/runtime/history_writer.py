@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -37,6 +38,7 @@ _UNBUFFERED_EVENTS = (
 """These precede a change of the disk, which outlives the process without any message."""
 
 SYNC_INTERVAL_S = 0.25
+SCAN_BLOCK_BYTES = 2**16
 
 
 def choose_history_path(directory: Path, host_index: int) -> Path:
@@ -60,12 +62,15 @@ def truncate_at_holes(directory: Path) -> None:
     named damaged-OFFSET-NAME.txt, since they may have no other copy.
     """
     for path in directory.glob("host-*"):
-        data = path.read_bytes()
-        if (position := data.find(b"\0")) >= 0:
-            if tail := data[position:].strip(b"\0"):
+        with path.open("rb") as file:
+            blocks = iter(partial(file.read, SCAN_BLOCK_BYTES), b"")
+            if (block := next((item for item in blocks if b"\0" in item), None)) is None:
+                continue
+            position = file.seek(file.tell() - len(block) + block.index(b"\0"))
+            if tail := file.read().strip(b"\0"):
                 publish_file(directory / f"damaged-{position}-{path.name}.txt", [tail])
                 sync_path(directory)
-            os.truncate(path, position)
+        os.truncate(path, position)
 
 
 def sync_history_forever(directory: Path) -> None:

@@ -15,13 +15,14 @@ from orbital_rebalancer.records.store import (
     JOURNAL_NAME,
     NEW_JOURNAL_NAME,
     Account,
+    Compacted,
     JournalRecord,
     find_frames,
 )
 from orbital_rebalancer.storage.disk import Disk
 
 SCRUB_WINDOW_BYTES = 2**16
-"""The journal grows with every round, and the heap would keep a buffer of its whole size."""
+"""The heap would keep a buffer of the journal's whole size."""
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
@@ -49,6 +50,9 @@ class Journal:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._size = self._synced_size = 0
+        self._removed_byte_count = 0
+        """By compactions. The public byte counts and those of an AccountCopy include it."""
+        self.compacted_epoch = 0
         self._has_torn_tail = False
         self._is_name_durable = False
         self._damaged_byte_count = 0
@@ -65,11 +69,11 @@ class Journal:
 
     @property
     def byte_count(self) -> int:
-        return self._size
+        return self._removed_byte_count + self._size
 
     @property
     def synced_byte_count(self) -> int:
-        return self._synced_size
+        return self._removed_byte_count + self._synced_size
 
     def recover(self) -> list[JournalRecord]:
         """Return the valid records, which are durable afterwards. Call this first."""
@@ -81,21 +85,25 @@ class Journal:
             _DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames
         ]
         for record, (_, stop) in zip(records, frames, strict=True):
-            if isinstance(record, Account):
-                self._recovered_account_stop = stop
+            if isinstance(record, Compacted):
+                self._note_compaction(record, stop)
+            elif isinstance(record, Account):
+                self._recovered_account_stop = self._removed_byte_count + stop
         self._size = frames[-1][1] if frames else 0
         self._damaged_byte_count = self._size - sum(stop - first for first, stop in frames)
         self._has_torn_tail = self._size < len(data)
         self._sync_journal()  # the previous process may have died between its write and its sync
         self._synced_size = self._size
-        return records
+        return [record for record in records if not isinstance(record, Compacted)]
 
     def find_lost_account(self, copy: AccountCopy) -> Account | None:
         """After recover: return the account of copy if the journal lacks only unsynced frames.
 
         A journal that lacks more was replaced, and its satellite has forgotten the account.
         """
-        is_lost = copy.synced_byte_count <= self._size and self._recovered_account_stop < copy.stop
+        is_lost = (
+            copy.synced_byte_count <= self.byte_count and self._recovered_account_stop < copy.stop
+        )
         if not (is_lost and (frames := list(find_frames(copy.frame)))):
             return None
         record = _DECODER.decode(copy.frame[FRAME_HEADER.size : frames[0][1]])
@@ -123,16 +131,38 @@ class Journal:
                 window_bytes *= 2
         self.needs_rewrite |= self._synced_size - valid_byte_count > self._damaged_byte_count
 
-    def rewrite(self, *records: JournalRecord) -> None:
-        """Atomically replace the journal with records. After an OSError, needs_rewrite is set."""
-        disk, data = self._disk, b"".join(map(_build_frame, records))
-        self.needs_rewrite = True
+    def _note_compaction(self, record: Compacted, frame_stop: int) -> None:
+        self._removed_byte_count = record.count_removed_bytes(frame_stop)
+        self.compacted_epoch = record.epoch
+
+    def _replace_file(self, data: bytes) -> None:
+        disk = self._disk
         if NEW_JOURNAL_NAME in disk.list_files():
             disk.remove(NEW_JOURNAL_NAME)
         disk.append(NEW_JOURNAL_NAME, data)
         disk.sync_file(NEW_JOURNAL_NAME)
         disk.rename(NEW_JOURNAL_NAME, JOURNAL_NAME)
-        disk.sync_directory()
+
+    def compact(self, epoch: int, *records: JournalRecord) -> None:
+        """Replace the synced journal with records, which have the same effect and byte count.
+
+        Either file is therefore valid after a power loss or an OSError.
+        """
+        assert self._size == self._synced_size, "the journal is synced"
+        state = b"".join(map(_build_frame, records))
+        header = _build_frame(compaction := Compacted(epoch, self.byte_count, len(state)))
+        self._replace_file(header + state)
+        self._note_compaction(compaction, len(header))
+        self._size = self._synced_size = len(header) + len(state)
+        self._damaged_byte_count, self._has_torn_tail, self._is_name_durable = 0, False, False
+        self._sync_journal()
+
+    def rewrite(self, *records: JournalRecord) -> None:
+        """Atomically replace the journal with records. After an OSError, needs_rewrite is set."""
+        data, self.needs_rewrite = b"".join(map(_build_frame, records)), True
+        self._replace_file(data)
+        self._disk.sync_directory()
+        self._removed_byte_count = self.compacted_epoch = 0
         self._size = self._synced_size = len(data)
         self._damaged_byte_count, self._has_torn_tail = 0, False
         self._is_name_durable, self.needs_rewrite = True, False
@@ -149,7 +179,9 @@ class Journal:
         self._append_frames([frame], must_sync or not self._synced_size)
         self._has_only_unsynced_accounts = True
         is_synced = self._synced_size == self._size
-        self.account_copy = None if is_synced else AccountCopy(self._synced_size, self._size, frame)
+        self.account_copy = (
+            None if is_synced else AccountCopy(self.synced_byte_count, self.byte_count, frame)
+        )
 
     def _append_frames(self, frames: list[bytes], must_sync: bool) -> None:
         previous_size = self._size
@@ -159,7 +191,7 @@ class Journal:
         except OSError as error:
             self.needs_rewrite |= error.errno == errno.EIO  # the last sector may fail for good
             if self._disk.is_replaced():  # the old offsets say nothing about this file
-                self._size = self._synced_size = 0
+                self._size = self._synced_size = self._removed_byte_count = 0
             self._size, self._has_torn_tail = min(self._size, previous_size), True
             with contextlib.suppress(OSError):
                 self._disk.truncate(JOURNAL_NAME, self._size)

@@ -42,6 +42,8 @@ from orbital_rebalancer.storage.journal import AccountCopy, Journal
 from orbital_rebalancer.storage.segment_files import SegmentFiles
 from orbital_rebalancer.storage.tile_index import TileIndex
 
+COMPACTION_EPOCH_COUNT = 256
+"""It counts epochs, since a repeated epoch adds bytes, and must not change what a fault finds."""
 _JOURNAL_SCRUB_GROWTH = 1.5
 """The journal is read again whenever it has grown by this factor, so the total cost is linear."""
 
@@ -127,7 +129,7 @@ class TileStore:
                 index.add_segment(record)
             elif isinstance(record, SegmentSalvaged):
                 index.salvaged[record.source] = record.tiles
-            else:
+            elif isinstance(record, TilesRemoved):
                 index.remove_tiles(record.ranges)
         present = set(self._files.list_segments())
         known = [record for key, record in self._index.segments.items() if key in present]
@@ -228,8 +230,25 @@ class TileStore:
                 self.account = account if is_saved else self.account
                 if self._is_scrub_due(self._journal.synced_byte_count):
                     self.scrub_journal()
+                if is_saved and self._is_compaction_due(account):
+                    self._compact_journal(account)
                 return is_saved
         return False
+
+    def _is_compaction_due(self, account: Account) -> bool:
+        """The satellites take turns, so that their syncs do not coincide."""
+        phase, last_epoch = self._satellite % COMPACTION_EPOCH_COUNT, self._journal.compacted_epoch
+        interval = (account.epoch - phase) // COMPACTION_EPOCH_COUNT
+        return interval > max((last_epoch - phase) // COMPACTION_EPOCH_COUNT, 0)
+
+    def _compact_journal(self, account: Account) -> None:
+        """The scrub records any damage that the new file would hide."""
+        self.scrub_journal()
+        journal = self._journal
+        if not journal.needs_rewrite and journal.synced_byte_count == journal.byte_count:
+            with contextlib.suppress(OSError):  # the next account tries again
+                records = *self._index.build_records(), self.transfer_buffer, account
+                journal.compact(account.epoch, *records)
 
     def _is_scrub_due(self, byte_count: int) -> bool:
         return byte_count > _JOURNAL_SCRUB_GROWTH * self._scrubbed_byte_count
@@ -239,6 +258,7 @@ class TileStore:
         if (journal := self._journal).needs_rewrite:
             return False
         must_sync = self._is_scrub_due(journal.byte_count)  # a scrub reads only synced frames
+        must_sync |= self._is_compaction_due(account)
         try:
             journal.append_account(account, 0 if must_sync else self.max_account_copy_bytes)
         except OSError:

@@ -30,6 +30,9 @@ from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     CHECKPOINTS_PER_PASS,
+    HEARTBEAT_INTERVAL_SHARE,
+    MAX_CHECKPOINT_ROUND_COUNT,
+    MAX_HEARTBEAT_EPOCH_COUNT,
     MESSAGE_BUDGET_SHARE,
     MIN_HEARTBEAT_INTERVAL_S,
 )
@@ -185,7 +188,9 @@ class LeaderOutbox:
         tenure, time_s = self._tenure, self._courier.time_s
         sender, send_s = tenure.downlink.next_heartbeat or (None, 0.0)
         has_waited = time_s >= tenure.downlink.heartbeat_s + MIN_HEARTBEAT_INTERVAL_S
-        needs_notice = tenure.roles.awaits_commit and has_waited
+        epoch, max_count = self._replica.state.epoch, MAX_HEARTBEAT_EPOCH_COUNT
+        has_long_tail = HEARTBEAT_INTERVAL_SHARE * epoch > max_count and epoch % max_count == 0
+        needs_notice = (tenure.roles.awaits_commit or has_long_tail) and has_waited
         if is_due := sender != self._courier.node or send_s < busy_until_s or needs_notice:
             yield from self.send_heartbeat(self._courier.node, busy_until_s)
         return is_due
@@ -197,7 +202,9 @@ class LeaderOutbox:
         is_heartbeat_due = yield from self.renew_heartbeat(deadline_s)
         self._forget_reports(is_all=False)
         if new_round_count := round_count - downlink.checkpoint_round_count:
-            is_due = new_round_count >= int(CHECKPOINT_SHARE * round_count)
+            is_due = new_round_count >= min(
+                int(CHECKPOINT_SHARE * round_count), MAX_CHECKPOINT_ROUND_COUNT
+            )
             is_due |= deadline_s - downlink.checkpoint_s >= 2 * CHECKPOINT_SHARE * deadline_s
         else:
             is_due = is_heartbeat_due
