@@ -40,9 +40,10 @@ def measure_memory_mib(process):
 
 def measure_processes(launcher):
     memory_mib = {"launcher": measure_memory_mib(launcher)}
-    for process in launcher.children(recursive=True):
+    # The compaction of the log is the youngest process, and also has the log open.
+    for process in sorted(launcher.children(recursive=True), key=psutil.Process.create_time):
         with contextlib.suppress(psutil.Error, OSError, KeyError):  # the process has ended
-            memory_mib[find_role(process)] = measure_memory_mib(process)
+            memory_mib.setdefault(find_role(process), measure_memory_mib(process))
     return memory_mib
 
 

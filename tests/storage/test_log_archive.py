@@ -96,6 +96,20 @@ def test_archive_of_another_history_is_neither_extended_nor_served(hosts):
         exchange_entries(hosts[0], 0)
 
 
+@pytest.mark.parametrize("damaged_bytes", [b"entry 12", b"SQLite format"])
+def test_damaged_archive_is_set_aside_and_fetched_again(hosts, damaged_bytes):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    path = hosts[0].archive_path
+    path.write_bytes(path.read_bytes().replace(damaged_bytes, damaged_bytes.upper()))
+    with pytest.raises(LogTrimmedError, match="fetch its archive again"):
+        read_payloads(hosts[0])
+    for index in 0, 1, 0, 0:
+        exchange_entries(hosts[index], index)
+    assert is_archive_current(hosts[0])
+    assert read_payloads(hosts[0]) == PAYLOADS
+    assert len(list(path.parents[1].glob("0-damaged-*/entries.sqlite"))) == 1
+
+
 def test_restored_log_stays_trimmed(hosts, tmp_path):
     archive_on_hosts(hosts, range(3), 25, 35)
     copy_log(hosts[0], tmp_path / "mirror")

@@ -19,8 +19,9 @@ value, and no writer can damage the chunks of another.
 """
 
 import bisect
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -223,21 +224,31 @@ class EtcdLog:
                 f"entry {first_index} has left etcd, and this host has not fetched it yet"
             ) from None
 
-    def _open_archive(self) -> SqliteLog | None:
-        path = self.archive_path
-        return SqliteLog(path, create=False) if path and path.exists() else None
+    @contextmanager
+    def _open_archive(self) -> Iterator[SqliteLog | None]:
+        """A damaged archive is set aside, so that the host fetches another one."""
+        if (path := self.archive_path) is None or not path.exists():
+            yield None
+            return
+        try:
+            with closing(SqliteLog(path, create=False)) as archive:
+                yield archive
+        except LogCorruptError as error:
+            with suppress(OSError):  # Another process has renamed it, or the disk is read-only.
+                path.parent.rename(f"{path.parent}-damaged-{time.time_ns()}")
+            raise LogTrimmedError(f"{error}. This host must fetch its archive again") from error
 
     def get_archive_length(self) -> int:
-        if (archive := self._open_archive()) is None:
-            return 0
-        with closing(archive):
-            return archive.get_length()
+        with suppress(LogTrimmedError), self._open_archive() as archive:
+            return archive.get_length() if archive else 0
+        return 0
 
     def read_archive(self, first_index: int, stop: int) -> Iterator[LogEntry]:
         """Yield the entries from first_index to stop that this host's archive has."""
-        if (archive := self._open_archive()) is not None:
-            with closing(archive):
-                yield from islice(archive.read_entries(first_index), stop - first_index)
+        with self._open_archive() as archive:
+            yield from (
+                islice(archive.read_entries(first_index), stop - first_index) if archive else ()
+            )
 
     def read_entry(self, index: int) -> LogEntry:
         self._resolve_name()
