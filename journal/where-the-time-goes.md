@@ -72,3 +72,8 @@ Training takes a third of the CPU time, but hardly delays anything. The earlier 
 | 2,800 satellites, 42 rounds | 69.5 s | 904 s | Start 15 s, of which 4.2 s forecast the memory, and forks take 4.9 s. An epoch takes 648 ms with 71% of the cores in use, and 313 ms of serial work. Ending the processes takes 4.5 s, and `check` 2.9 s. |
 | 5,400 satellites | Ran out of memory in round 7 | | A satellite took 12 MiB: 10.0 of private pages, 1.3 of page tables and 0.6 of other kernel memory. The estimate had admitted the run. |
 | 10,476 satellites | Not started | | The estimate is 110 GiB. The launcher also needs 31,940 descriptors, and the machine allowed 20,000. |
+
+## The second questions
+
+1. What do prepared satellites and huge pages gain in the forks and exits on 32 cores?
+2. Do 10,476 Starlink satellites fit into 64 GiB and 20,000 descriptors, now that only the nearest ones train?

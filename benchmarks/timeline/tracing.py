@@ -24,6 +24,7 @@ SERIAL_FUNCTIONS = [
     "runs.forecasts:write_forecast",
     "runtime.cluster:_prepare_stores",
     "training.rehearsal:warm_up_training",
+    "base.scratch:compact_heap",
     "runtime.supervisor:Supervisor.start_children",
     "protocol.lookahead:prepare_feasible_epoch",
     "protocol.leader:Leader.run",
@@ -134,13 +135,13 @@ def _wrap_handler(recorder, function):
     return handle_event
 
 
-def _wrap_constructor(recorder, function):
-    def start_satellite(process, host, satellite, *arguments):
-        start, recorder.satellite = recorder.read_clocks(), satellite
-        function(process, host, satellite, *arguments)
-        recorder.record_span("start_satellite", start)
+def _wrap_event_loop(recorder, function):
+    def serve_events(process):
+        recorder.satellite = process._satellite
+        recorder.record_span("start_satellite", recorder.read_clocks())
+        function(process)
 
-    return start_satellite
+    return serve_events
 
 
 def _replace_function(path, wrap_function):
@@ -165,7 +166,9 @@ def install_traces(recorder):
         _replace_function(path, wrap_function)
     for name in "_process_event", "_run_training":
         _replace_function(f"{SATELLITE}.{name}", functools.partial(_wrap_handler, recorder))
-    _replace_function(f"{SATELLITE}.__init__", functools.partial(_wrap_constructor, recorder))
+    _replace_function(f"{SATELLITE}.serve_events", functools.partial(_wrap_event_loop, recorder))
     _replace_function("runtime.children:Child.kill", wrap_function)
     _replace_function("transport.connection:Connection.flush", wrap_function)
+    write_gauge = "runtime.gauge_file:GaugeFile.write_gauge"  # Its file has O_DSYNC.
+    _replace_function(write_gauge, functools.partial(wrap_function, name="sync"))
     os.fdatasync, os.fsync = (wrap_function(sync, "sync") for sync in (os.fdatasync, os.fsync))

@@ -1,13 +1,18 @@
 """Each entry runs exactly once, even if the process that forks it fails."""
 
+import fcntl
 import os
 import signal
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime import children
+from orbital_rebalancer.runtime.control import StopRun
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
 
@@ -58,3 +63,39 @@ def test_child_discards_a_signal_to_the_launchers_process_group(monkeypatch, sig
     child.control.settimeout(60)
     assert child.control.recv(100) == f"0 {child.process_id}".encode()
     child.kill()
+
+
+def test_prepared_child_keeps_only_its_own_files_with_their_flags(tmp_path):
+    def prepare_child(index, _):
+        descriptor = os.open(tmp_path / str(index), os.O_RDWR | os.O_CREAT | os.O_DSYNC)
+        forker_id = os.getpid()
+
+        def send_files(control):
+            paths = (path.resolve() for path in Path("/proc/self/fd").iterdir())
+            names = [path.name for path in paths if path.parent == tmp_path.resolve()]
+            is_synced = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC)
+            control.send(f"{names} {is_synced} {forker_id != os.getpid()}".encode())
+
+        return send_files
+
+    mains = (children.PreparedMain(partial(prepare_child, index)) for index in range(ENTRY_COUNT))
+    for index, child in enumerate(children.fork_children([(main, []) for main in mains])):
+        child.control.settimeout(60)
+        assert child.control.recv(1000) == f"['{index}'] True True".encode()
+        child.kill()
+
+
+def test_failed_preparation_is_reported_by_its_own_child():
+    def prepare_child(index, _):
+        if index == 5:
+            raise InputError("no space for entry 5")
+        return partial(send_identity, index)
+
+    mains = (children.PreparedMain(partial(prepare_child, index)) for index in range(ENTRY_COUNT))
+    for index, child in enumerate(children.fork_children([(main, []) for main in mains])):
+        child.control.settimeout(60)
+        expected = f"{index} {child.process_id}".encode()
+        if index == 5:
+            expected = encode(StopRun("bad_input", "no space for entry 5"))
+        assert child.control.recv(1000) == expected
+        child.kill()

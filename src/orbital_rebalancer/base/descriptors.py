@@ -6,7 +6,7 @@ import io
 import os
 import socket
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from orbital_rebalancer.base.file_lock import LOCK_DESCRIPTORS
@@ -16,6 +16,11 @@ _DIRECTORY = "/proc/self/fd"
 _user_descriptors: dict[int, os.stat_result] = {}
 _first_text_sizes: dict[tuple[int, int], int | None] = {}
 """By descriptor and inode, the size before any fork could append. None for a binary file."""
+
+
+def list_descriptor_numbers() -> set[int]:
+    """Return the open descriptors besides the standard streams."""
+    return {descriptor for descriptor, _ in _list_descriptors()}
 
 
 def _list_descriptors() -> Iterator[tuple[int, os.stat_result]]:
@@ -88,11 +93,12 @@ def close_other_descriptors(kept_descriptors: Iterable[int]) -> None:
     os.close(null_descriptor)
 
 
-def separate_read_offsets() -> None:
+def separate_read_offsets(excluded: Container[int] = ()) -> None:
     """Open each readable file anew, because a fork shares its offset with the parent."""
     with suppress(FileNotFoundError):  # not Linux
         for descriptor, status in list(_list_descriptors()):
-            if stat.S_ISREG(status.st_mode) and _is_readable(descriptor):
+            is_file = stat.S_ISREG(status.st_mode) and descriptor not in excluded
+            if is_file and _is_readable(descriptor):
                 flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
                 with suppress(OSError):
                     # A text file at its end is a log. Earlier children may have extended it.

@@ -8,6 +8,7 @@ import ctypes
 import math
 import mmap
 import platform
+from pathlib import Path
 
 import numpy as np
 
@@ -24,6 +25,7 @@ _LIBC = ctypes.CDLL(None)
 _MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
 _MALLOPT = getattr(_LIBC, "mallopt", None)
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_MADV_COLLAPSE = 25
 
 
 def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
@@ -48,6 +50,21 @@ def trim_heap() -> None:
     """Return the C heap's free pages to the kernel, which glibc does not do by itself."""
     if _MALLOC_TRIM is not None:
         _MALLOC_TRIM(0)
+
+
+def compact_heap() -> None:
+    """Move this process's anonymous memory to huge pages, which forks and exits handle faster.
+
+    Linux before 6.1 refuses that, and so does every kernel for a range without any used page.
+    """
+    trim_heap()
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        addresses, permissions, _, _, _, *name = line.split()
+        if permissions == "rw-p" and name in ([], ["[heap]"]):
+            first, stop = (int(address, 16) for address in addresses.split("-"))
+            first += -first % HUGE_PAGE_BYTES
+            for address in range(first, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES):
+                _LIBC.madvise(ctypes.c_void_p(address), HUGE_PAGE_BYTES, _MADV_COLLAPSE)
 
 
 def retain_heap() -> None:

@@ -254,6 +254,11 @@ class Job:
             return content
         return encode_file()
 
+    @cached_property
+    def role_config(self) -> LeaderConfig:
+        """With which a satellite relays parcels, stands by and leads."""
+        return self.build_leader_config(0)
+
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""
         genesis = Genesis(

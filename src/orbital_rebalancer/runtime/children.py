@@ -16,12 +16,18 @@ import time
 import traceback
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NoReturn
 
 import psutil
 
-from orbital_rebalancer.base.descriptors import close_other_descriptors, separate_read_offsets
+from orbital_rebalancer.base.descriptors import (
+    close_other_descriptors,
+    list_descriptor_numbers,
+    separate_read_offsets,
+)
 from orbital_rebalancer.base.errors import (
     DivergenceError,
     InfeasibleError,
@@ -36,6 +42,9 @@ from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
 
 Main = Callable[[socket.socket], None]
+Entry = tuple[Main, Iterable[socket.socket]]
+"""A child's main function, and the sockets that it keeps besides its control socket."""
+_Fork = Callable[[int, Main, Callable[[], None]], None]
 
 _control: socket.socket | None = None
 """In a child, the socket to its launcher."""
@@ -60,6 +69,19 @@ _STATES: dict[str, ProcessState] = {
     psutil.STATUS_ZOMBIE: ProcessState.STOPPED,
     psutil.STATUS_DISK_SLEEP: ProcessState.IN_DISK_WAIT,
 }
+
+
+@dataclass(frozen=True)
+class PreparedMain:
+    """A Main whose first step may run before the fork, or again if that process fails.
+
+    The pages that prepare writes are then shared (journal/satellite-memory.md).
+    """
+
+    prepare: Callable[[socket.socket], Main]
+
+    def __call__(self, control: socket.socket) -> None:
+        self.prepare(control)(control)
 
 
 def read_process_state(process_id: int) -> ProcessState:
@@ -199,12 +221,12 @@ def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
 
 
 def _run_child(
-    main: Main, control: socket.socket, kept: Iterable[socket.socket], launcher_id: int
+    main: Main, control: socket.socket, isolate_descriptors: Callable[[], None], launcher_id: int
 ) -> NoReturn:
     global _control
     _control = control
     try:
-        _close_other_descriptors([control, *kept])
+        isolate_descriptors()
         os.setpgid(0, 0)  # terminal signals reach only the launcher
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, signal.SIG_IGN)  # discards one that was sent to the old group
@@ -238,7 +260,51 @@ def _wait_for_forker(process_id: int) -> None:
     _wait_for_exit(process_id)
 
 
-def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> list[Child]:
+def _fork_share(entries: dict[int, Entry], controls: list[socket.socket], fork: _Fork) -> None:
+    """In a forker: prepare all entries, and then fork them, so that they share those pages."""
+    sockets = {index: [controls[index], *kept] for index, (_, kept) in entries.items()}
+    _close_other_descriptors(chain.from_iterable(sockets.values()))
+    mains, owned, known = {}, {}, list_descriptor_numbers()
+    for index, (main, _) in entries.items():
+        mains[index] = main.prepare(controls[index]) if isinstance(main, PreparedMain) else main
+        opened = list_descriptor_numbers() - known
+        owned[index] = opened.union(kept.fileno() for kept in sockets[index])
+        known |= opened
+    descriptors = set[int]().union(*owned.values())
+
+    def isolate_descriptors(own: set[int]) -> None:
+        for descriptor in descriptors:
+            if descriptor not in own:
+                os.close(descriptor)
+        separate_read_offsets(excluded=own)
+
+    gc.freeze()
+    for index, main in mains.items():
+        fork(index, main, partial(isolate_descriptors, owned[index]))
+
+
+def _run_forkers(count: int, fork_share: Callable[[range], None]) -> None:
+    """Divide count entries among short-lived processes, and adopt their children."""
+    forker_count = min(max(get_core_count(), math.isqrt(count)), count // _MIN_FORKS_PER_FORKER)
+    launcher_id, forker_ids = os.getpid(), list[int]()
+    _PRCTL(_PR_SET_CHILD_SUBREAPER, 1)
+    for first in range(forker_count):
+        if len(forker_ids) >= get_core_count():  # more would starve the leader's first plan
+            _wait_for_forker(forker_ids.pop(0))
+        if (process_id := os.fork()) == 0:
+            try:
+                set_parent_death_signal()
+                if os.getppid() == launcher_id:
+                    fork_share(range(first, count, forker_count))
+            finally:
+                os._exit(0)
+        forker_ids.append(process_id)
+    for process_id in forker_ids:
+        _wait_for_forker(process_id)
+    _PRCTL(_PR_SET_CHILD_SUBREAPER, 0)
+
+
+def fork_children(entries: Sequence[Entry]) -> list[Child]:
     """Run each main(control socket) in a process that has only its sockets and the user's files.
 
     A fork takes milliseconds and copies every descriptor. So short-lived processes, which keep only
@@ -246,51 +312,34 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
     (journal/wall-clock-time.md).
     """
     pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in entries]
-    launcher_id = os.getpid()
+    launcher_id, controls = os.getpid(), [control for _, control in pairs]
     process_ids = memoryview(mmap.mmap(-1, 8 * len(entries))).cast("q")
 
-    def fork_entries(indices: Iterable[int]) -> None:
-        for index in indices:
-            if (process_id := os.fork()) == 0:
-                _run_child(entries[index][0], pairs[index][1], entries[index][1], launcher_id)
-            process_ids[index] = process_id
+    def fork_entry(index: int, main: Main, isolate_descriptors: Callable[[], None]) -> None:
+        if (process_id := os.fork()) == 0:
+            _run_child(main, pairs[index][1], isolate_descriptors, launcher_id)
+        process_ids[index] = process_id
+
+    def fork_share(share: range) -> None:
+        _fork_share({index: entries[index] for index in share}, controls, fork_entry)
 
     def list_unforked() -> list[int]:
         return [index for index, process_id in enumerate(process_ids) if not process_id]
 
     _clear_attribute_cache()
-    forker_count = max(get_core_count(), math.isqrt(len(entries)))
-    forker_count = min(forker_count, len(entries) // _MIN_FORKS_PER_FORKER)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _LAUNCHER_SIGNALS)
     try:
-        if forker_count >= 2:
-            _PRCTL(_PR_SET_CHILD_SUBREAPER, 1)
-            forker_ids: list[int] = []
-            for first in range(forker_count):
-                if len(forker_ids) >= get_core_count():  # more would starve the leader's first plan
-                    _wait_for_forker(forker_ids.pop(0))
-                if (process_id := os.fork()) == 0:
-                    try:
-                        share = range(first, len(entries), forker_count)
-                        _close_other_descriptors(
-                            kept_socket
-                            for index in share
-                            for kept_socket in (pairs[index][1], *entries[index][1])
-                        )
-                        fork_entries(share)
-                    finally:
-                        os._exit(0)
-                forker_ids.append(process_id)
-            for process_id in forker_ids:
-                _wait_for_forker(process_id)
-            _PRCTL(_PR_SET_CHILD_SUBREAPER, 0)
+        if len(entries) >= 2 * _MIN_FORKS_PER_FORKER:
+            _run_forkers(len(entries), fork_share)
             # A failed forker may not have recorded its last child, which exits on a closed socket.
             for index in list_unforked():
                 for end in pairs[index]:
                     end.close()
                 pairs[index] = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:
-            fork_entries(list_unforked())
+            for index in list_unforked():
+                main, kept = entries[index]
+                fork_entry(index, main, partial(_close_other_descriptors, [pairs[index][1], *kept]))
         except BlockingIOError as error:
             raise OSError(f"could not fork {len(entries)} processes; see `ulimit -u`") from error
         for launcher_end, child_end in pairs:

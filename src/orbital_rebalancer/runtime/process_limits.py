@@ -6,8 +6,8 @@ from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.system_limits import list_process_limits
 
-DESCRIPTORS_PER_SATELLITE = 3
-"""A listener and both ends of the control socket. Several hosts add a second listener."""
+MAX_FORK_BATCH_SIZE = 2048
+"""The launcher holds both ends of a satellite's control socket until its batch is forked."""
 IN_PROCESS_DESCRIPTORS_PER_SATELLITE = 2
 """Its directory and its gauge. The open files of its UnsyncedDisk come on top."""
 MIN_OPEN_FILE_COUNT, MAX_OPEN_FILE_COUNT = 2, 8
@@ -28,8 +28,26 @@ def _count_descriptors(satellite_count: int, host_count: int, engine: Engine = "
     if engine == "in-process":
         descriptor_count = IN_PROCESS_DESCRIPTORS_PER_SATELLITE + MIN_OPEN_FILE_COUNT
         return descriptor_count * satellite_count + DESCRIPTOR_RESERVE
-    descriptor_count = DESCRIPTORS_PER_SATELLITE + (host_count > 1)
-    return descriptor_count * (satellite_count // host_count + 1) + DESCRIPTOR_RESERVE
+    share_count = satellite_count // host_count + 1
+    batch_count = 2 * min(share_count, MAX_FORK_BATCH_SIZE)
+    return _count_listeners(share_count, host_count) + batch_count + DESCRIPTOR_RESERVE
+
+
+def _count_listeners(share_count: int, host_count: int) -> int:
+    return share_count * (1 + (host_count > 1))
+
+
+def _count_preferred_descriptors(share_count: int, host_count: int) -> int:
+    return _count_listeners(share_count, host_count) + 2 * (share_count + 1) + DESCRIPTOR_RESERVE
+
+
+def can_keep_listeners(share_count: int, host_count: int) -> bool:
+    """Return whether a launcher has descriptors for its satellites' listeners while they run.
+
+    Otherwise it binds a port again after the end of its process, and until then peers are refused.
+    """
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return _count_preferred_descriptors(share_count, host_count) <= soft_limit
 
 
 def _describe_descriptor_shortfall(satellite_count: int, descriptor_count: int) -> str | None:
@@ -44,7 +62,9 @@ def _describe_descriptor_shortfall(satellite_count: int, descriptor_count: int) 
 
 def _raise_descriptor_limit(descriptor_count: int) -> None:
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, descriptor_count), hard_limit))
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (min(max(soft_limit, descriptor_count), hard_limit), hard_limit)
+    )
 
 
 def describe_limit_shortfall(
@@ -69,7 +89,9 @@ def raise_soft_limits(satellite_count: int, host_count: int) -> None:
     """Raise the limits of open files and processes. Raise InputError if they cannot suffice."""
     if shortfall := describe_limit_shortfall(satellite_count, host_count):
         raise InputError(shortfall)
-    _raise_descriptor_limit(_count_descriptors(satellite_count, host_count))
+    _raise_descriptor_limit(
+        _count_preferred_descriptors(satellite_count // host_count + 1, host_count)
+    )
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NPROC)
     resource.setrlimit(resource.RLIMIT_NPROC, (hard_limit, hard_limit))
 
@@ -80,7 +102,7 @@ def raise_in_process_limit(satellite_count: int) -> None:
     if shortfall := _describe_descriptor_shortfall(satellite_count, descriptor_count):
         raise InputError(shortfall)
     descriptor_count += (MAX_OPEN_FILE_COUNT - MIN_OPEN_FILE_COUNT) * satellite_count
-    _raise_descriptor_limit(min(descriptor_count, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    _raise_descriptor_limit(descriptor_count)
 
 
 def count_open_files(satellite_count: int) -> int:

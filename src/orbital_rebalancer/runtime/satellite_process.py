@@ -25,7 +25,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.children import enter_batch_scheduling
+from orbital_rebalancer.runtime.children import Main, enter_batch_scheduling
 from orbital_rebalancer.runtime.contact_file import read_contact_row
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
@@ -57,7 +57,7 @@ class SatelliteProcess(SatelliteNode):
         super().__init__(host, satellite, HistoryWriter(host.history_path))
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
-        self.build_leader_config = partial(job.build_leader_config, 0)
+        self.build_leader_config = lambda: job.role_config
         self._trims_heap, self._needs_trim = host.conserves_memory, False
         self._queue = host.training_queue
         if self._queue is not None:
@@ -191,7 +191,12 @@ class SatelliteProcess(SatelliteNode):
         self._links.flush()
 
 
-def run_satellite(host: Host, satellite: int, is_fresh: bool, control: socket.socket) -> None:
-    """The main function of a satellite's process. is_fresh means just provisioned."""
-    enter_batch_scheduling()
-    SatelliteProcess(host, satellite, control, is_fresh).serve_events()
+def prepare_satellite(host: Host, satellite: int, is_fresh: bool, control: socket.socket) -> Main:
+    """Return the main function of a satellite's process. is_fresh means just provisioned."""
+    process = SatelliteProcess(host, satellite, control, is_fresh)
+
+    def run_satellite(_: socket.socket) -> None:
+        enter_batch_scheduling()
+        process.serve_events()
+
+    return run_satellite

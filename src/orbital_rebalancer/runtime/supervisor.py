@@ -7,6 +7,7 @@ import signal
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from orbital_rebalancer.base.scratch import compact_heap
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -18,7 +19,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.children import Child, Main, fork_children
+from orbital_rebalancer.runtime.children import Child, Main, PreparedMain, fork_children
 from orbital_rebalancer.runtime.control import (
     CHILD_DECODER,
     CHILD_MESSAGE_BYTES,
@@ -34,10 +35,16 @@ from orbital_rebalancer.runtime.process_health import (
     describe_exit,
     find_fatal_reason,
 )
-from orbital_rebalancer.runtime.satellite_process import run_satellite
+from orbital_rebalancer.runtime.process_limits import MAX_FORK_BATCH_SIZE, can_keep_listeners
+from orbital_rebalancer.runtime.satellite_process import prepare_satellite
 from orbital_rebalancer.runtime.satellite_progress import MIN_PLAN_COUNT
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.training.rehearsal import warm_up_training
+from orbital_rebalancer.transport.addresses import Address, create_listener
+from orbital_rebalancer.transport.connection import MAX_PENDING_HANDSHAKE_COUNT, Listener
+
+MIN_COMPACTION_FORK_COUNT = 100
+"""compact_heap takes about 0.1 s, and saves 5 ms of CPU time for each process."""
 
 ChildEvent = (
     DeliveryFailure
@@ -49,6 +56,20 @@ ChildEvent = (
     | LogFailure
     | UnscheduledFault
 )
+
+
+def _close_listeners(listeners: list[Listener]) -> list[Address]:
+    addresses = [listener.socket.getsockname()[:2] for listener in listeners]
+    for listener in listeners:
+        listener.socket.close()
+    return addresses
+
+
+def _reopen_listeners(listeners: list[Listener], addresses: list[Address]) -> None:
+    listeners[:] = [
+        Listener(create_listener(address, MAX_PENDING_HANDSHAKE_COUNT), listener.security)
+        for listener, address in zip(listeners, addresses, strict=True)
+    ]
 
 
 class Supervisor:
@@ -65,6 +86,11 @@ class Supervisor:
         self._failures: dict[int, list[ProcessFailure]] = {}
         """Per endpoint. The list is obsolete once progress has reset SharedCounters.failures."""
         self._start_epochs: dict[int, int] = {}
+        self._lends_listeners = not can_keep_listeners(
+            len(host.satellites), len(host.deployment.hosts)
+        )
+        self._lent_addresses: dict[int, list[Address]] = {}
+        """Of the listeners that only their satellite's process has open."""
         self.epoch = 0
         """The epoch that the leader has begun last."""
         self.on_coordinator_change: Callable[[], None] = lambda: None
@@ -103,8 +129,12 @@ class Supervisor:
 
     def start_children(self, endpoints: Sequence[int], is_fresh: bool = False) -> None:
         """Fork the processes of endpoints. is_fresh means that the stores were just provisioned."""
-        if not endpoints:
-            return
+        if len(endpoints) >= MIN_COMPACTION_FORK_COUNT:
+            compact_heap()
+        for first in range(0, len(endpoints), MAX_FORK_BATCH_SIZE):
+            self._start_batch(endpoints[first : first + MAX_FORK_BATCH_SIZE], is_fresh)
+
+    def _start_batch(self, endpoints: Sequence[int], is_fresh: bool) -> None:
         listeners = self._host.topology.listeners
         entries = [
             (self._build_main(node, is_fresh), [listener.socket for listener in listeners[node]])
@@ -115,10 +145,12 @@ class Supervisor:
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint], self._start_epochs[endpoint] = child, self.epoch
             self._loop.add_reader(child.control, self._read_control, endpoint, child)
+            if self._lends_listeners and endpoint < self._satellite_count:
+                self._lent_addresses[endpoint] = _close_listeners(listeners[endpoint])
 
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
         if endpoint < self._satellite_count:
-            return partial(run_satellite, self._host, endpoint, is_fresh)
+            return PreparedMain(partial(prepare_satellite, self._host, endpoint, is_fresh))
         slot, is_first = endpoint - self._satellite_count, endpoint not in self._coordinator_tokens
         token = self._coordinator_tokens[endpoint] = 1 + secrets.randbits(62)
         coordinator_id = self._host.format_coordinator_id(endpoint, token)
@@ -129,10 +161,13 @@ class Supervisor:
         if child := self.children.pop(endpoint, None):
             self._loop.remove_reader(child.control)
             child.kill()
+        if addresses := self._lent_addresses.pop(endpoint, None):
+            _reopen_listeners(self._host.topology.listeners[endpoint], addresses)
 
     def kill_children(self) -> None:
         """End every satellite and coordinator."""
         self._loop.remove_signal_handler(signal.SIGCHLD)
+        self._lent_addresses.clear()
         for child in self.children.values():
             child.send_signal(signal.SIGKILL)
         for endpoint in list(self.children):
