@@ -1,3 +1,5 @@
+from functools import partial
+from itertools import count
 from unittest import mock
 
 import pytest
@@ -10,6 +12,7 @@ from orbital_rebalancer.scenario.schema import ClusterSettings
 STATES = {
     "R": ProcessState.RUNNABLE,
     "P": ProcessState.RUNNABLE,  # with a pending SIGSTOP
+    "Q": ProcessState.RUNNABLE,  # but it gets no CPU time
     "T": ProcessState.STOPPED,
     "D": ProcessState.IN_DISK_WAIT,
     "S": ProcessState.SLEEPING,
@@ -33,6 +36,7 @@ def build_watchdog(codes, is_leader_stopped=False):
         counters.transitions[satellite] = code != "."
         supervisor.children[satellite] = mock.Mock(
             read_state=lambda code=code: STATES[code],
+            read_cpu_time=partial(next, count(step=code != "Q")),
             is_stopped=code == "T",
             has_scheduled_fault=False,
             has_pending_stop=lambda code=code: code == "P",
@@ -70,6 +74,7 @@ def run_watchdog(codes, duration_s, is_leader_stopped=False):
         ("RR...", 100, ([], [], True)),
         ("RSSSS", 50, ([], [], True)),
         ("R....", 61, ([0], [], False)),
+        ("Q....", 200, ([], [], True)),
         ("D....", 29, ([], [], True)),
         ("D....", 31, ([0], [], False)),
         ("S....", 2, ([], [], False)),

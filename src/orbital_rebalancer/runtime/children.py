@@ -137,6 +137,10 @@ class Child:
         """Return the state of the process, which must not have been reaped."""
         return read_process_state(self.process_id)
 
+    def read_cpu_time(self) -> float:
+        """Return the seconds for which the process has run. It must not have been reaped."""
+        return float(sum(psutil.Process(self.process_id).cpu_times()[:2]))
+
     def has_pending_stop(self) -> bool:
         """Whether the process has received SIGSTOP, but has not had the CPU since."""
         status = Path(f"/proc/{self.process_id}/status").read_text()

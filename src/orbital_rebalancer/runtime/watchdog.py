@@ -49,6 +49,8 @@ class Watchdog:
         self._is_probed = np.zeros(len(satellites), bool)
         self._timers: dict[int, StallTimer] = defaultdict(lambda: StallTimer(self._timeouts_s))
         """Per endpoint that has stalled recently."""
+        self._cpu_times_s: dict[int, float] = {}
+        """Per satellite that computed alone in the last tick."""
         self._stalled: dict[int, ProcessState] = {}
         self._is_resuming = False
         """Whether most satellites were stalled, and some of them still are."""
@@ -216,6 +218,12 @@ class Watchdog:
     def _advance_timer(
         self, endpoint: int, state: ProcessState | None, elapsed_s: float
     ) -> ProcessFailure | None:
+        last_cpu_s = self._cpu_times_s.pop(endpoint, None)
+        if state == ProcessState.RUNNABLE:  # A process that waits for the CPU is not looping.
+            cpu_s = self._supervisor.children[endpoint].read_cpu_time()
+            self._cpu_times_s[endpoint] = cpu_s
+            if last_cpu_s is not None:
+                elapsed_s = min(elapsed_s, max(cpu_s - last_cpu_s, 0.0))
         failure = self._timers[endpoint].advance_time(state, elapsed_s)
         if self._timers[endpoint].is_idle:
             del self._timers[endpoint]
