@@ -42,6 +42,8 @@ CODES_TESTED_SEPARATELY = {
     "tile-captured-twice",
     "trained-before-capture",
     "fault-mismatch",
+    "wrong-buffer",
+    "wrong-staleness",
     "wrong-training-charge",
     "summary-mismatch",
     "restored-without-archive",

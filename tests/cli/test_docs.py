@@ -15,7 +15,9 @@ from orbital_rebalancer.cli.main import COMMANDS
 
 ROOT = Path(__file__).parents[2]
 DOCS_DIRECTORY = ROOT / "docs"
-SHELL_PAGES = "capture checker cli constellation experiments faults models orbit study tutorial"
+SHELL_PAGES = (
+    "capture checker cli constellation experiments faults fedbuff models orbit study tutorial"
+)
 
 
 def read_blocks(page, language):

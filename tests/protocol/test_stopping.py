@@ -30,11 +30,12 @@ def find_stop(
     counts = np.stack([np.full((2, 10), 100), np.zeros((2, 10), int)])
     silent = np.array([is_silent, False])
     state = SimpleNamespace(silent=silent, ownership=Ownership.from_counts(counts[0]))
-    state.retained = build_retained([])
+    state.retained, state.captures = build_retained([]), None
     state.restorable_counts, state.has_archive = counts[1], True
     eligible = ~silent & ~np.isin(np.arange(2), standbys)
     schedule = SimpleNamespace(sample_counts=counts[0], eligible=eligible, standbys=standbys)
-    schedule.get_recipe = Recipe
+    schedule.get_recipe, schedule.ground_round = Recipe, None
+    schedule.get_trainer_counts = counts[0].copy
     plan = SimpleNamespace(schedule=schedule)
     rule = StoppingRule(load_scenario(None, overrides), state)
     for number in range(1, len(accuracies) + 1):

@@ -59,6 +59,8 @@ def check_stream_sizes(
     # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
     is_wrong = streams["tensor_byte_count"] != _count_broadcast_bytes(log, traffic)[streams["hop"]]
     is_wrong &= is_delivered & ~is_version_1 & (hops["kind"] != HopKind.REDUCE)
+    has_slices = np.array([bool(plan.schedule.exchange) for plan in traffic.plans], bool)
+    is_wrong &= ~has_slices[traffic.hop_plans[streams["hop"]]]  # FedBuffCheck knows their sizes.
     is_wrong |= control_byte_counts <= 0
     phrase = "begins a hop whose bytes do not fit its tensor"
     report_rows(findings, "implausible-byte-count", first_rows, is_wrong, phrase)

@@ -41,8 +41,10 @@ def check_contributions(
     """Check the TRAINED rows of the consecutive epochs, and every round's contributors."""
     if not epochs:
         return
-    _check_base_models(epochs, trainings, findings)
     _check_speeds(epochs, trainings, tiles_per_s, rates, findings)
+    if any(epoch.plans[0].schedule.exchange for epoch in epochs):
+        return  # FedBuffCheck follows its updates across the epochs.
+    _check_base_models(epochs, trainings, findings)
     order = trainings["epoch"].argsort(kind="stable")
     bounds = trainings["epoch"][order].searchsorted(epochs[0].number + np.arange(len(epochs) + 1))
     for epoch, (first, stop) in zip(epochs, pairwise(bounds), strict=True):

@@ -21,7 +21,7 @@ _CODES = {
     "commit-before-arrival",
     "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
-    "trained-before-capture contribution-not-sent",
+    "trained-before-capture wrong-buffer wrong-staleness contribution-not-sent",
     "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat "
     "budget-exceeded unmetered-debit",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "

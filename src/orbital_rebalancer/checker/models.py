@@ -100,6 +100,9 @@ class ModelCheck:
         names = list_retained_files(self._versions)
         return [name for name in names if not is_intact(name, self._read_file(name) or b"")]
 
+    def load_newest_update(self) -> NamedTensors:
+        return self.load_tensors(self._versions[-1].update)
+
     def load_tensors(self, name: str) -> NamedTensors:
         """Return no tensors if the file is absent or damaged."""
         data = self._read_file(name) if name else None

@@ -31,6 +31,7 @@ from orbital_rebalancer.checker.energy import (
     merge_summaries,
 )
 from orbital_rebalancer.checker.failures import FailureCheck
+from orbital_rebalancer.checker.fedbuff import FedBuffCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.ground import GroundCheck
 from orbital_rebalancer.checker.history import History
@@ -89,8 +90,18 @@ class Replay:
         _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
         self._spool, self._max_worker_count = spool, max_worker_count
         self._rates = rates = RecordedRates(log, history)
+        self._fedbuff = fedbuff = FedBuffCheck(scenario, log, ownership, contacts, findings)
         self._windows = WindowCheck(
-            scenario, world, contacts, log, ownership.handoffs, history, rates, spool, findings
+            scenario,
+            world,
+            contacts,
+            log,
+            ownership.handoffs,
+            history,
+            rates,
+            fedbuff,
+            spool,
+            findings,
         )
         with self._windows.start_windows(max_worker_count) as results:
             self._bursts = BurstCheck(scenario, log.satellite_count, findings)
@@ -184,7 +195,9 @@ class Replay:
             message = f"tensors/{name} is missing or damaged"
             findings.add_missing_evidence("tensor-file-lost", message, not history.is_single_host)
         self._leases.check_entries()
-        StepCheck(log, history, findings).check_rounds(self._trained_epochs)
+        StepCheck(log, history, findings).check_rounds(
+            self._fedbuff.list_base_epochs(self._trained_epochs)
+        )
         check_processors(scenario, log, self._steps, self._world.tiles_per_s, findings)
         check_parcel_repeats(history, len(terms), findings)
         ground = log.satellite_count

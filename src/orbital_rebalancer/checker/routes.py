@@ -81,7 +81,8 @@ class RouteCheck:
         is_delivered = self._find_delivered(is_carried)
         is_possible = None
         for epoch in traffic.epochs:
-            if epoch.round is None or epoch.plans[0].schedule.ground_round:
+            schedule = epoch.plans[0].schedule
+            if epoch.round is None or schedule.ground_round or schedule.exchange:
                 continue
             attempts = traffic.find_attempts(epoch.number)
             satellites = epoch.round.contributions["satellite"]

@@ -109,7 +109,7 @@ def _bound_fault_counts(
             continue
         epoch = log.epochs[commit.epoch - 1]
         plans, outcome = epoch.plans, epoch.round if epoch.commit is commit else None
-        trainers = plans[0].schedule.training["satellite"]
+        trainers = plans[0].schedule.round_training["satellite"]
         if outcome and not plans[0].schedule.ground_round:
             is_expected, is_absent = suspects.copy(), np.ones(log.satellite_count, bool)
             has_tiles = (

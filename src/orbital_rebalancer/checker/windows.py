@@ -17,6 +17,7 @@ from orbital_rebalancer.checker.charges import check_stream_sizes
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.energy import Activity, build_admissions
+from orbital_rebalancer.checker.fedbuff import FedBuffCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.links import check_contacts, check_link_faults, list_transmissions
@@ -66,11 +67,13 @@ class WindowCheck:
         handoffs: list[Handoff],
         history: History,
         rates: RecordedRates,
+        fedbuff: FedBuffCheck,
         spool: Spool,
         findings: Findings,
     ) -> None:
         self._scenario, self._world, self._contacts = scenario, world, contacts
         self._log, self._history, self._rates, self._spool = log, history, rates, spool
+        self._fedbuff = fedbuff
         self.times = PlanTimes(log)
         self.admissions = build_admissions(log, history, self.times.epochs, findings)
         self._repeats = RepeatCheck(log, history, findings)
@@ -104,9 +107,10 @@ class WindowCheck:
         epochs = log.epochs[max(numbers.start - 1, 0) : numbers.stop - 1]
         sent, findings = _select_in_order(history.sent, numbers), Findings()
         trainings = _select_in_order(history.trainings, numbers)
-        BurstCheck(scenario, log.satellite_count, findings).check_window(sent, trainings)
+        bounded = self._fedbuff.bound_trainings(trainings)
+        BurstCheck(scenario, log.satellite_count, findings).check_window(sent, bounded)
         trainings = select_logged_trainings(log, history, trainings, findings)
-        intervals = list_training_intervals(trainings)
+        intervals = list_training_intervals(self._fedbuff.bound_trainings(trainings))
         traffic = Traffic(log, epochs, sent, self._contacts, findings)
         self._repeats.check_trainings(trainings, findings)
         speeds, min_share = self._world.tiles_per_s, scenario.training.min_contributor_share
@@ -116,7 +120,8 @@ class WindowCheck:
         check_stream_sizes(scenario, log, traffic, findings)
         routes = RouteCheck(log, history, traffic, findings)
         causality = CausalityCheck(log, traffic, routes)
-        causality.check_order(intervals, findings)
+        causality.check_order(intervals[:0] if self._fedbuff.is_used else intervals, findings)
+        self._fedbuff.check_window(history, traffic, trainings, findings)
         routes.check_updates()
         transfers = TransferCheck(log, history, traffic, routes, self.times, findings)
         transfers.check_routes(8 * scenario.data.tile_bytes)

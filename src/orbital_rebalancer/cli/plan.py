@@ -61,13 +61,16 @@ def plan_moves(
     training = scenario.training
     if as_json:
         print_json(report)
+    elif training.is_asynchronous:
+        _print_fedbuff_plan(report)
     elif training.has_fixed_duration:
         _print_fixed_duration_plan(report)
     else:
         _print_plan(report)
     if output is not None:
         print_message(f"Execute the saved moves with: run --policy table:{report['moves_file']}")
-    reaches_horizon = training.has_fixed_duration and report["forecast_end_s"] >= training.horizon_s
+    has_no_target = training.has_fixed_duration or training.is_asynchronous
+    reaches_horizon = has_no_target and report["forecast_end_s"] >= training.horizon_s
     if not (report["reaches_target"] or reaches_horizon):
         print_message(f"Stopped: {report['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
@@ -128,6 +131,24 @@ def _print_plan(report: dict[str, Any]) -> None:
         )
     if report["moves"]:
         _print_moves(report["moves"])
+
+
+def _print_fedbuff_plan(report: dict[str, Any]) -> None:
+    print(f"{report['satellite_count']:,} satellites, {report['tile_count']:,} tiles\n")
+    columns = {
+        "policy": "policy",
+        "time (s)": "forecast_end_s",
+        "steps": "predicted_round_count",
+        "updates": "update_count",
+        "samples each": "samples_per_round",
+        "mean staleness": "mean_staleness",
+        "moved tiles": "moved_tile_count",
+        "energy (Wh)": "energy_wh",
+    }
+    print_table(tuple(columns), [[report[key] for key in columns.values()]])
+    print("\nThis is FedBuff's schedule if no target ends the job. Its accuracy is not predicted.")
+    if report["scheduled_s"] < report["forecast_end_s"]:
+        print(f"It is extrapolated from the first {_format_seconds(report['scheduled_s'])}.")
 
 
 def _print_fixed_duration_plan(report: dict[str, Any]) -> None:

@@ -55,7 +55,9 @@ def list_prediction_notices(
     """Return what a user should know before trusting a prediction or starting the run."""
     if reason := explain_unreachable_target(scenario, dataset, label_counts, calibration):
         return [f"{reason}."]
-    if scenario.planner.predictor != "builtin" or calibration:
+    if scenario.training.is_asynchronous and scenario.planner.policy == "planned":
+        return ["The predictor has no model of FedBuff, so the policy planned moves no tile."]
+    if scenario.planner.predictor != "builtin" or calibration or scenario.training.is_asynchronous:
         return []
     differences = list_job_differences(scenario, dataset) or list_unmeasured_settings(scenario)
     if not differences:

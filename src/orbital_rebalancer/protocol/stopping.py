@@ -276,7 +276,7 @@ class StoppingRule:
 
     def _add_round(self, plan: Plan) -> None:
         committed, schedule = self._committed, plan.schedule
-        if schedule.exchange:
+        if self._scenario.training.is_asynchronous:
             return  # The plateau test is calibrated for synchronous rounds.
         if schedule.get_recipe().stage is not Stage.WHOLE:
             return  # A smaller stage that stalls is released. Only the whole model can plateau.

@@ -50,6 +50,8 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
     for key in ("planner.predictor", "training.algorithm"):
         if is_import_path(get_values(scenario)[key]):
             raise InputError(f"{key} is an import path, and a report imports no user code.")
+    if scenario.training.is_asynchronous:
+        raise InputError("the predictor has no model of FedBuff.")
     if scenario.planner.policy == "free":
         raise InputError("a run of the policy free does not record the skewed label counts.")
     # apply_overrides would add the run's import_directories to sys.path.

@@ -16,6 +16,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.references import REFERENCE_BYTES
+from orbital_rebalancer.runs.fedbuff_plan import forecast_schedule
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.host import must_conserve_memory
@@ -70,6 +71,7 @@ LARGE_FLEET_SATELLITE_COUNT = 200
 LARGE_FLEET_EPOCH_COUNT = 16
 """A workload's forecast schedules only this many epochs of such a fleet. Further ones refine the
 mission time, which no estimate uses (journal/planning-time.md)."""
+FEDBUFF_EPOCH_COUNT = 1000
 
 
 class Workload(NamedTuple):
@@ -94,6 +96,9 @@ def forecast_workload(inputs: Inputs) -> Workload:
     options = {"max_epoch_count": LARGE_FLEET_EPOCH_COUNT} if is_large else {}
 
     def compute_workload() -> Workload:  # in a worker, so that the launcher's heap stays small
+        if inputs.scenario.training.is_asynchronous:
+            schedule = forecast_schedule(inputs, FEDBUFF_EPOCH_COUNT)
+            return Workload(schedule.step_count, MOVED_TILE_MARGIN * schedule.moved_tile_count)
         forecast = load_forecast(
             inputs.scenario,
             inputs.world,

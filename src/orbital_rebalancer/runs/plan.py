@@ -17,6 +17,10 @@ from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.ground.choice import explain_job
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES, write_move_table
+from orbital_rebalancer.runs.fedbuff_plan import (
+    build_fedbuff_plan_report,
+    describe_fedbuff_forecast,
+)
 from orbital_rebalancer.runs.forecasts import load_forecast_values, predict_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
@@ -38,6 +42,13 @@ UNREACHABLE_FORECAST = {
 @enter_stage("Forecasting the run")
 def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[str, Any]:
     """Forecast the scenario's policy, moving nothing and moving everything. Starts no cluster."""
+    if inputs.scenario.training.is_asynchronous:
+        if moves_path is not None:
+            raise InputError(
+                "training.algorithm = fedbuff has no table of moves to save, because the planner "
+                "proposes none for it. Omit the output file."
+            )
+        return build_fedbuff_plan_report(inputs)
     if moves_path is not None:
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
         input_paths = get_input_paths(inputs.scenario).values()
@@ -92,6 +103,8 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
 def load_policy_forecast(inputs: Inputs) -> dict[str, Any]:
     """Return the part of build_plan_report that needs only one forecast. Call it in a worker."""
     scenario, profile = inputs.scenario, inputs.profile
+    if scenario.training.is_asynchronous:
+        return describe_fedbuff_forecast(inputs)
     if profile.unreachable_reason:
         scenario = apply_overrides(scenario, {"planner.policy": "none"}, validate=False)
 

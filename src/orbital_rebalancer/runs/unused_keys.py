@@ -108,6 +108,12 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield ["data.class_depth"], 'data.source is "synthetic"'
     if training.algorithm != "fedprox" and not is_import_path(training.algorithm):
         yield ["training.proximal_weight"], 'training.algorithm is not "fedprox"'
+    if training.is_asynchronous:
+        keys = ["training.min_participation", "training.stop_on_plateau", "planner.pilot"]
+        yield keys, 'training.algorithm is "fedbuff"'
+    else:
+        keys = ["training.buffer_size", "training.staleness_exponent", "training.same_pass_return"]
+        yield keys, 'training.algorithm is not "fedbuff"'
     if training.algorithm in ONE_GRADIENT_ALGORITHMS:
         keys = ["training.learning_rate", "training.gradient_clip"]
         yield keys, f"{training.algorithm} takes no local steps"

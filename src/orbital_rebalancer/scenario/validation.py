@@ -149,13 +149,17 @@ def _validate_algorithm(training: TrainingSettings) -> None:
 
 
 def _validate_fedbuff(values: dict[str, Any]) -> None:
+    if values["ground.tiles_per_s"]:
+        raise InputError(
+            "ground.tiles_per_s cannot be combined with training.algorithm = fedbuff, in which "
+            "only satellites train."
+        )
     for name, value, cause in (
         ("training.aggregator", "orbit", "the ground leads FedBuff"),
         ("training.whitening", True, "it replaces the weights that satellites already train"),
         ("training.grow_kernels", True, "all updates in the buffer must be of one model"),
         ("planner.policy", "downlink", "no satellite trains under that policy"),
         ("planner.policy", "full-first", "FedBuff trains from the start; use the policy full"),
-        ("planner.policy", "downlink", "that policy trains only on the ground"),
     ):
         if values[name] == value:
             raise InputError(

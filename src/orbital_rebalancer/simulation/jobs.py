@@ -15,6 +15,7 @@ from orbital_rebalancer.datasets.placement import place_tiles
 from orbital_rebalancer.datasets.provisioning import InitialSegments
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
@@ -196,12 +197,13 @@ def build_custom_job(overrides: dict[str, Any]) -> Job:
 
 def build_planner(
     scenario: Scenario, world: World, dataset: Dataset, counts: IntArray, trainer: Trainer
-) -> Planner:
+) -> EpochPlanner:
     profile = JobProfile(trainer.model.layout)
     if captures := dataset.captures:
         profile = msgspec.structs.replace(profile, imaging=build_imaging_plan(captures))
         counts = hide_labels(captures.label_counts)
-    return Planner(scenario, world, counts, dataset.spec.class_names, profile)
+    planner_type = FedBuffPlanner if scenario.training.is_asynchronous else Planner
+    return planner_type(scenario, world, counts, dataset.spec.class_names, profile)
 
 
 def render_initial_segments(job: Job) -> tuple[list[bytes], list[int]]:

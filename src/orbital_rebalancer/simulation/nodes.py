@@ -11,6 +11,7 @@ from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExe
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.fedbuff.satellite import build_satellite_machine
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
@@ -20,7 +21,6 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
     Timeout,
 )
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent, SegmentSynced
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
@@ -120,7 +120,7 @@ class SimulatedSatellite(SimulatedNode):
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
-        machine = SatelliteMachine(config, store.account)
+        machine = build_satellite_machine(config, store.account)
         self._executor = SatelliteExecutor(
             machine, store, self, satellite, job.world.satellite_count, self.simulation.has_barrier
         )

@@ -75,13 +75,16 @@ class OrbitSimulation(Simulation):
         self.has_barrier = self.rng.random() < 0.8
         if not self.has_barrier:
             self._rates |= dict.fromkeys(scheduled_kinds, 0.0)
+        self._start_schedule()
+        self._recovery: OrbitRecoveryMonitor | None = None
+        self._must_finish = self.rng.random() < FINISH_PROBABILITY
+        self._is_accurate = self.rng.random() < EARLY_FINISH_PROBABILITY
+
+    def _start_schedule(self) -> None:
         self._schedule = self.job.build_fault_schedule(range(len(self.satellites)), None)
         self._armed_tag, self._time_s, self._fault_end_s = Tag(0, 0, 0), 0.0, 0.0
         self._armed: list[Fault] = []
         self._gates: dict[int | None, FaultGate] = {}
-        self._recovery: OrbitRecoveryMonitor | None = None
-        self._must_finish = self.rng.random() < FINISH_PROBABILITY
-        self._is_accurate = self.rng.random() < EARLY_FINISH_PROBABILITY
         self._has_finished = False
 
     def _build_planner(self) -> EpochPlanner:

@@ -17,6 +17,11 @@ from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, Bu
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS, CaptureSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
+from orbital_rebalancer.simulation.fedbuff_simulator import (
+    FEDBUFF_SEEDS,
+    FedBuffSimulation,
+    count_fedbuff_features,
+)
 from orbital_rebalancer.simulation.ground_simulator import GROUND_SEEDS, GroundSimulation
 from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
@@ -62,6 +67,8 @@ def _build_simulation(seed: int) -> Simulation:
         return CaptureSimulation(seed)
     if seed in GROUND_SEEDS:
         return GroundSimulation(seed)
+    if seed in FEDBUFF_SEEDS:
+        return FedBuffSimulation(seed)
     if seed >= FIRST_WORLD_SEED:
         return WorldSimulation(seed)
     if seed >= FIRST_STRICT_SEED:
@@ -97,6 +104,8 @@ def run_seed(seed: int) -> SeedResult:
     if seed >= FIRST_ORBIT_SEED:
         features = list_orbit_features((entry.payload for entry in entries), events)
         coverage.update(f"seeds.{feature}" for feature in features)
+    if job.scenario.training.is_asynchronous:
+        coverage += count_fedbuff_features(entry.payload for entry in entries)
     coverage["examined_events"] = check.event_count
     digest = hashlib.sha256(encode([entries, events, stores])).hexdigest()
     return SeedResult(seed, error, check, coverage, digest)

@@ -22,7 +22,7 @@ BURST_PROBABILITY = 0.3
 BURST_END_S = 400.0
 """Bursts never end, so a seed with them ends at this time instead of recovering."""
 
-_WEAK_BATTERY: dict[str, Any] = {
+WEAK_BATTERY: dict[str, Any] = {
     "energy.battery_wh": 49.0,
     "energy.initial_wh": 49.0,
     "energy.eclipse_factor": 1.0,
@@ -38,7 +38,7 @@ class WorldSimulation(OrbitSimulation):
 
     def __init__(self, seed: int) -> None:
         overrides = ORBIT_OVERRIDES[seed % len(ORBIT_OVERRIDES)]
-        self._settings = () if "constellation.period_s" in overrides else (*_WEAK_BATTERY.items(),)
+        self._settings = () if "constellation.period_s" in overrides else (*WEAK_BATTERY.items(),)
         self._is_led_by_ground = seed % 3 == 0 and "ground.rate_bps" not in overrides
         super().__init__(seed, settings=self._settings)
         self.has_barrier, self._flips = True, FlipSchedule(self.job.faults)

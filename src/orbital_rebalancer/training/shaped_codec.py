@@ -13,6 +13,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_128
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.base.errors import InputError
@@ -165,13 +166,21 @@ class ShapedCodec:
         )
         self.byte_count = self.grid_codec.byte_count + 4 * len(self._sizes) + self._stream_bytes
         self.value_count = self.grid_codec.value_count + sum(self._sizes)
+        self._cached = b"", b""
+        """The digest of the last arguments of encode, and their stream."""
 
     def can_encode(self, vector: Float32Array) -> bool:
         is_in_range = fits_range(self.matrices, vector, MAX_SHAPED_WEIGHT)
         return is_in_range and self.grid_codec.can_encode(vector)
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
-        stream = self._search_resolution(vector, factors) or self._search_resolution(vector, {})
+        digest = xxh3_128(vector.tobytes())
+        for name, (inputs, outputs) in factors.items():
+            digest.update(b"".join([name.encode(), *(item.tobytes() for item in inputs + outputs)]))
+        key, stream = self._cached
+        if key != digest.digest():  # FedBuff broadcasts one version under many headers.
+            stream = self._search_resolution(vector, factors) or self._search_resolution(vector, {})
+            self._cached = digest.digest(), stream
         if not stream:
             raise InputError(
                 f"training.broadcast_bits = {self._bits} cannot hold this model's weights within a "

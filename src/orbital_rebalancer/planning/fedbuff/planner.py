@@ -13,6 +13,7 @@ from orbital_rebalancer.planning.policies.registry import get_initial_counts
 from orbital_rebalancer.planning.scheduling.waiting import (
     can_downlink_update,
     require_feasibility,
+    require_ground_contacts,
     require_training_speed,
 )
 from orbital_rebalancer.planning.spending import require_budget
@@ -42,7 +43,7 @@ class FedBuffPlanner:
         profile: JobProfile,
     ) -> None:
         self.scenario, self.world, layout = scenario, world, profile.layout
-        self.initial_counts = get_initial_counts(scenario, label_counts)
+        self.initial_counts = get_initial_counts(scenario, label_counts) * (not profile.imaging)
         buffer_size = scenario.training.get_buffer_size(world.satellite_count)
         if buffer_size > world.satellite_count:
             raise InputError(
@@ -72,7 +73,7 @@ class FedBuffPlanner:
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no step can ever follow."""
         scenario, world, training = self.scenario, self.world, self.scenario.training
-        require_feasibility(world, snapshot)
+        (require_ground_contacts if snapshot.captures else require_feasibility)(world, snapshot)
         require_training_speed(training, world)
         if snapshot.epoch == 1 and not can_downlink_update(
             world, self.costs.cost, training.horizon_s

@@ -77,6 +77,8 @@ class _Session:
     slice_s: float = 0.0
     sample_count: int = 0
     training_s: float = 0.0
+    has_ending_contact: bool = False
+    """Whether a contact ends before the epoch does."""
 
     @property
     def plan_arrival_s(self) -> float:
@@ -126,7 +128,7 @@ class SessionScheduler:
             deadline_s = arrivals_s[missing_count - 1] + self._ground_s + MARGIN_S
         sessions = self._fit_sessions(sessions, deadline_s)
         next_s = min(map(self._find_next_session_s, sessions), default=math.inf) + MARGIN_S
-        if max(next_s, min_deadline_s) < deadline_s:
+        if max(next_s, min_deadline_s) < deadline_s - self._ground_s:
             sessions = self._fit_sessions(sessions, deadline_s := max(next_s, min_deadline_s))
         return self._convert_sessions(sessions, deadline_s)
 
@@ -180,7 +182,7 @@ class SessionScheduler:
             training = client["start_s"], client["end_s"], client["pass_end_s"]
             start_s = max(start_s, self._get_due_s(satellite, *training))
         is_poll = bool(snapshot.silent[satellite]) or satellite in snapshot.unconfirmed
-        is_poll |= not (update_epoch or self._tile_counts[satellite])
+        is_poll |= bool(snapshot.captures) and not (update_epoch or self._tile_counts[satellite])
         if is_poll:
             update_epoch, start_s = 0, max(start_s, client["session_s"] + POLL_INTERVAL_S)
         elif update_epoch:
@@ -220,6 +222,7 @@ class SessionScheduler:
             max_slice_s = min(uplink.end_s, latest_s - uplink.light_s - MARGIN_S)
             max_slice_s -= session.start_s + session.plan_s
             if max_slice_s >= 0 and latest_s >= downlink.start_s:
+                session.has_ending_contact = min(uplink.end_s, downlink.end_s) < arrival_s
                 self._set_slice(session, max_slice_s)
                 if session.byte_count or session.update_epoch or session.is_poll:
                     kept.append(session)
@@ -281,7 +284,7 @@ class SessionScheduler:
     def _find_next_session_s(self, session: _Session) -> float:
         """Return when the satellite could need another session, and so another epoch."""
         if not session.sample_count:
-            is_done = not (session.byte_count or session.is_poll)
+            is_done = not ((session.byte_count and session.has_ending_contact) or session.is_poll)
             ground_s = self._ground_s * bool(session.update_epoch)
             return math.inf if is_done else session.report_arrival_s + ground_s
         start_s, pass_end_s = session.plan_arrival_s, self._find_pass_end_s(session)

@@ -95,8 +95,12 @@ class TransferScheduler:
 
     def _compute_demand(self, snapshot: PlannerInput) -> Demand | None:
         """Return the policy's demand once the open transfers are complete, unless it is empty."""
-        if self._policy is None:
+        policy, label_counts = self._policy, self._label_counts
+        if policy is None or not snapshot.held_counts.any():
             return None
+        if snapshot.captures:
+            label_counts = snapshot.captures.label_counts
+            policy = build_policy(self._scenario.planner.policy, label_counts, None) or policy
         world, training, time_s = self._world, self._scenario.training, snapshot.time_s
         held_counts = apply_transfers(
             snapshot, snapshot.open_transfers.list_unsettled()
@@ -107,7 +111,7 @@ class TransferScheduler:
             predictor=self._predictor,
             time_s=time_s,
             round_count=snapshot.round_count,
-            initial_counts=self._label_counts.copy(),
+            initial_counts=label_counts.copy(),
             held_counts=held_counts,
             sample_totals=np.minimum(held_counts.sum(axis=1), training.sample_limit),
             round_s=time_s / snapshot.round_count if snapshot.round_count else EPOCH_S,
@@ -119,4 +123,4 @@ class TransferScheduler:
             spare_wh=self._budget.compute_spare_energy(snapshot, time_s),
             tiles_per_s=world.tiles_per_s.copy(),
         )
-        return None if (demand := self._policy(context)).is_empty else demand
+        return None if (demand := policy(context)).is_empty else demand

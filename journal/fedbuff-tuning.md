@@ -1,0 +1,3 @@
+# Tuning the baselines
+
+In progress.
