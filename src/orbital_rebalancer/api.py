@@ -1,6 +1,6 @@
 """The Python API. Every task executes in a fresh interpreter, so it works from any thread."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -20,7 +20,7 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.compat.conversion.relocation import read_run_scenario
 from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.forecast_grid import forecast_sweep
-from orbital_rebalancer.experiments.grid import GridOptions
+from orbital_rebalancer.experiments.grid import CellResult, GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
 from orbital_rebalancer.jobs.code_server import get_input_path
@@ -29,6 +29,14 @@ from orbital_rebalancer.runs.logged_progress import update_progress
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.runs.unused_keys import require_used_keys
+from orbital_rebalancer.runs.version_events import (
+    EventCallback,
+    LiveReader,
+    deliver_events,
+    iterate_events,
+    read_cell_events,
+    read_run_events,
+)
 from orbital_rebalancer.scenario import loader
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import Overrides, parse_overrides
@@ -58,6 +66,7 @@ __all__ = [
     "load_scenario",
     "open_run",
     "plan",
+    "read_events",
     "resume",
     "run",
     "sweep",
@@ -115,18 +124,20 @@ def run(
     seed: int | None = None,
     engine: Engine = "processes",
     on_progress: ProgressCallback | None = None,
+    on_version: EventCallback | None = None,
 ) -> RunResult:
     """Run the job into output, a new or empty directory (default: under runs/).
 
     A missed target is a result, not an exception, but a job that can commit no round raises
     InfeasibleError. on_progress gets the keys of progress.json as they change, and once more for
-    the last commit. The engine, "processes" or "in-process", does not change the result.
+    the last commit. on_version gets one event for each model version, as read_events yields them.
+    The engine, "processes" or "in-process", does not change the result.
     """
     resolved = _resolve_scenario(scenario, policy, seed)
     require_supported_log(parse_engine(engine), resolved.cluster.etcd_endpoints)
     directory = choose_run_directory("run") if output is None else Path(output)
     require_empty_directory(directory)
-    result = _execute_run("run", resolved, directory, on_progress, engine=engine)
+    result = _execute_run("run", resolved, directory, on_progress, on_version, engine=engine)
     _require_started_job(result.summary)
     return result
 
@@ -137,18 +148,19 @@ def resume(
     *,
     finish: bool = False,
     on_progress: ProgressCallback | None = None,
+    on_version: EventCallback | None = None,
 ) -> RunResult:
     """Continue a stopped run from its last commit, or restore the tiles that a run lacks.
 
     overrides may change when the run stops, and where its inputs are. If finish, the run ends at
-    its last commit.
+    its last commit. on_version gets the events that no earlier on_version of this run has got.
     """
     scenario = read_run_scenario(require_run_directory(Path(run_directory)))
     values = parse_overrides(overrides)
     directories = values.get("import_directories", scenario.import_directories)
     scenario = msgspec.structs.replace(scenario, import_directories=directories)
     options = {"overrides": values, "finish": finish}
-    return _execute_run("resume", scenario, Path(run_directory), on_progress, **options)
+    return _execute_run("resume", scenario, Path(run_directory), on_progress, on_version, **options)
 
 
 def open_run(run_directory: Path | str) -> RunResult:
@@ -158,6 +170,16 @@ def open_run(run_directory: Path | str) -> RunResult:
     directory = require_run_directory(Path(run_directory).absolute())
     summary = read_summary(directory)
     return RunResult(directory.root, summary["reached_target"], summary["mission_time_s"], summary)
+
+
+def read_events(
+    directory: Path | str, *, after: int = 0, follow: bool = False
+) -> Iterator[dict[str, Any]]:
+    """Yield one event for each model version of a run, comparison or sweep, from after + 1 on.
+
+    If follow, also wait for the versions that are still to come.
+    """
+    return iterate_events(Path(directory), after, follow)
 
 
 def check(run: RunResult | Path | str) -> CheckResult:
@@ -179,6 +201,7 @@ def compare(
     job_count: int | None = None,
     keep_runs: bool = False,
     engine: Engine | None = None,
+    on_version: EventCallback | None = None,
 ) -> CompareResult:
     """Run each policy or variant with each algorithm on each seed. The first is the reference.
 
@@ -193,7 +216,7 @@ def compare(
         parse_duration("times", str(time))
         for time in (times if isinstance(times, Iterable) else [times])
     ]
-    options = _build_options(output, job_count, keep_runs, engine)
+    options = _build_options(output, job_count, keep_runs, engine, on_version)
     summary = run_comparison(
         _resolve_scenario(scenario),
         names,
@@ -218,12 +241,13 @@ def sweep(
     keep_runs: bool = False,
     engine: Engine | None = None,
     forecast: bool = False,
+    on_version: EventCallback | None = None,
 ) -> SweepResult:
     """Run every combination of the values in vary, which maps dotted keys to their values.
 
     If forecast, predict each combination as plan does, and run none.
     """
-    options = _build_options(output, job_count, keep_runs, engine)
+    options = _build_options(output, job_count, keep_runs, engine, on_version)
     execute_sweep = forecast_sweep if forecast else run_sweep
     summary = execute_sweep(_resolve_scenario(scenario), vary, seeds, vary_start_time, options)
     return SweepResult(summary["directory"], summary["status_counts"], summary)
@@ -258,13 +282,24 @@ def _require_started_job(summary: dict[str, Any]) -> None:
 
 
 def _build_options(
-    output: Path | str | None, job_count: int | None, keep_runs: bool, engine: Engine | None
+    output: Path | str | None,
+    job_count: int | None,
+    keep_runs: bool,
+    engine: Engine | None,
+    on_version: EventCallback | None,
 ) -> GridOptions:
+    def report_versions(results: Sequence[CellResult], index: int | None) -> None:
+        for result in results if index is None else [results[index]]:
+            if on_version is not None and result.status != "pending":
+                events = read_cell_events(result.directory, result.cell.labels)
+                deliver_events(result.directory, events, on_version)
+
     directory = None if output is None else Path(output).absolute()
     return GridOptions(
         output_directory=directory,
         job_count=job_count,
         keep_runs=keep_runs,
+        on_progress=report_versions,
         engine=None if engine is None else parse_engine(engine),
     )
 
@@ -274,17 +309,23 @@ def _execute_run(
     scenario: Scenario,
     directory: Path,
     on_progress: ProgressCallback | None,
+    on_version: EventCallback | None,
     **options: Any,
 ) -> RunResult:
     reported: dict[str, Any] = {}
+    reader = LiveReader(directory)
 
     def report_progress() -> None:
         nonlocal reported
         if on_progress is not None and (progress := read_progress(directory)) != reported:
             reported = progress
             on_progress(progress)
+        if on_version is not None:
+            deliver_events(directory, reader.poll_events(), on_version)
 
     summary = execute_task(task_name, [scenario], directory, report_progress, **options)
+    if on_version is not None:
+        deliver_events(directory, read_run_events(directory), on_version)
     if on_progress is not None:  # progress.json is written when an epoch starts.
         final = {
             name: summary[name] for name in ("mission_time_s", "round_count", "moved_tile_count")
