@@ -217,8 +217,7 @@ def run_host(
     _prepare_stores(host, is_fresh)
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).
-    _ = job.archive, job.initial_ranges, job.role_config
-    _ = job.class_offsets, list(map(job.get_energy_model, host.satellites))
+    _ = job.archive, job.initial_ranges, job.class_offsets, job.role_config
     if is_in_process:
         raise_for_stop(run_in_process(host, is_fresh, on_progress, tasks))
         return provisioning_wall_s

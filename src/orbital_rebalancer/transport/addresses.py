@@ -3,6 +3,7 @@
 import ipaddress
 import re
 import socket
+from contextlib import ExitStack
 
 from orbital_rebalancer.base.errors import InputError
 
@@ -61,9 +62,22 @@ def get_wildcard_host() -> str:
     return "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
 
 
+def _listen_on_free_port(host: str, backlog: int) -> socket.socket:
+    """With SO_REUSEADDR set earlier, Linux scans 7,000 used ports for each further listener."""
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.socket(get_address_family(host)))
+        listener.bind((host, 0))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.listen(backlog)
+        stack.pop_all()
+    return listener
+
+
 def create_listener(address: Address, backlog: int | None = None) -> socket.socket:
     """Return a listening socket. The host of address is an IP address."""
     host = address[0]
+    if address[1] == 0:
+        return _listen_on_free_port(host, backlog or socket.SOMAXCONN)
     return socket.create_server(
         address, family=get_address_family(host), backlog=backlog, dualstack_ipv6=host == "::"
     )
