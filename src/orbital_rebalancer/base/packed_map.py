@@ -7,6 +7,7 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 _Value = TypeVar("_Value")
+Key = str | bytes | int | tuple[int, ...]
 _KEY_BYTES = 12
 _LOCATION = struct.Struct("<II")
 _ROW_BYTES = _KEY_BYTES + _LOCATION.size
@@ -23,10 +24,10 @@ class PackedMap(Generic[_Value]):
     def __len__(self) -> int:
         return sum(map(len, self._buckets.values())) // _ROW_BYTES
 
-    def __contains__(self, key: str | bytes | int) -> bool:
+    def __contains__(self, key: Key) -> bool:
         return self._find_row(key)[2] >= 0
 
-    def __setitem__(self, key: str | bytes | int, value: _Value) -> None:
+    def __setitem__(self, key: Key, value: _Value) -> None:
         digest, bucket, position = self._find_row(key)
         data = msgspec.msgpack.encode(value)
         position = len(bucket) if position < 0 else position
@@ -34,7 +35,7 @@ class PackedMap(Generic[_Value]):
         bucket[position : position + _ROW_BYTES] = row
         self._values += data
 
-    def get(self, key: str | bytes | int, default: _Value) -> _Value:
+    def get(self, key: Key, default: _Value) -> _Value:
         _, bucket, position = self._find_row(key)
         if position < 0:
             return default
@@ -43,7 +44,7 @@ class PackedMap(Generic[_Value]):
         value: _Value = msgspec.msgpack.decode(data, type=self._value_type)
         return value
 
-    def _find_row(self, key: str | bytes | int) -> tuple[bytes, bytearray, int]:
+    def _find_row(self, key: Key) -> tuple[bytes, bytearray, int]:
         """Return the stored part of the hash, its bucket, and the position there or -1."""
         digest = xxh3_128_digest(msgspec.msgpack.encode(key))
         bucket, digest = self._buckets.setdefault(digest[0], bytearray()), digest[-_KEY_BYTES:]

@@ -37,7 +37,7 @@ from orbital_rebalancer.records.log import (
     Plan,
     upgrade_plan,
 )
-from orbital_rebalancer.records.log_fold import LogFold
+from orbital_rebalancer.records.log_fold import FoldState, LogFold
 
 
 class GroundLog(LogFold):
@@ -84,6 +84,10 @@ class GroundLog(LogFold):
             (self.server, VersionStore.REPLAYED_ATTRIBUTES),
             *([(self.meter, vars(self.meter).keys() - {"_energy"})] if self.meter else []),
         ]
+
+    def export_state(self) -> FoldState:
+        self.journal.occupancy.discard_closed(self.journal.settled_s, self._config.read_contact)
+        return super().export_state()
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""

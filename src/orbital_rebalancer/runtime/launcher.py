@@ -13,6 +13,7 @@ import msgspec
 import psutil
 
 from orbital_rebalancer.base.files import probe_disk
+from orbital_rebalancer.base.packed_map import PackedMap
 from orbital_rebalancer.protocol.messages import DeliveryFailure, Tick, Timeout
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import (
@@ -106,7 +107,7 @@ class Launcher:
         self._subscribers: set[Connection] = set()
         self._tensors = TensorService(host, self._supervisor)
         self._term = 0
-        self._begun_plans: set[tuple[int, int]] = set()
+        self._begun_plans = PackedMap[None](None)
         self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
@@ -423,7 +424,8 @@ class Launcher:
         if injector:
             timeline = injector.schedule.build_timeline(self._host.topology.satellite_count)
             ready = msgspec.structs.replace(ready, timeline=timeline)
-        self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
+        for earlier in range(attempt + 1):
+            self._begun_plans[epoch, earlier] = None
         self._send_new_faults()
         connection.send_frame(encode(ready))
         self._progress = msgspec.structs.replace(begin.progress, launcher=self._process_key)

@@ -9,6 +9,7 @@ Snapshots are pickles. Only `resume` and `launch` load them, which also import t
 
 import contextlib
 import pickle
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -75,7 +76,8 @@ class SnapshotFile:
             entries = read_entries(snapshot.last_index)
             expected = snapshot.last_term, snapshot.last_hash
             if any((e.term, hash_payload(e.payload)) == expected for e in islice(entries, 1)):
-                for fold, state in zip(self.folds, pickle.loads(snapshot.states), strict=True):
+                states = pickle.loads(zlib.decompress(snapshot.states))
+                for fold, state in zip(self.folds, states, strict=True):
                     fold.import_state(state)
                 return entries
         return read_entries(0)
@@ -90,6 +92,6 @@ class SnapshotFile:
                 fold.add_entry(entry, payload)
             if index == plan_index:
                 states = pickle.dumps([fold.export_state() for fold in self.folds])
-                snapshot = _Snapshot(self.key, index, term, entry.digest, states)
+                snapshot = _Snapshot(self.key, index, term, entry.digest, zlib.compress(states, 1))
                 data = msgspec.msgpack.encode(snapshot)
                 write_snapshot_file(self.path, xxh3_128_digest(data) + data)

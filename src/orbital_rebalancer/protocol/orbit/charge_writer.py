@@ -13,7 +13,7 @@ class ChargeWriter:
 
     def __init__(self, log: GroundLog, key: str, time_s: float) -> None:
         self._log, self._key, self._time_s = log, key, time_s
-        self._inherited = Counter(log.journal.charged_loads.get(key, ()))
+        self._inherited = Counter(log.journal.charged_loads.get_loads(key))
         """These loads may have been debited, so they are never refunded."""
         self._loads: list[ChargedLoad] = []
 
@@ -21,7 +21,7 @@ class ChargeWriter:
         """Raise EnergyBudgetError if the budget does not cover loads."""
         self._loads = list(loads)
         merged = tuple(sorted((self._inherited | Counter(self._loads)).elements()))
-        if merged != self._log.journal.charged_loads.get(self._key, ()):
+        if merged != self._log.journal.charged_loads.get_loads(self._key):
             charge = Charge(key=self._key, time_s=self._time_s, loads=merged)
             yield from self._log.append_record(charge)
 

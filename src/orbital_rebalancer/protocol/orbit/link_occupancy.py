@@ -1,5 +1,7 @@
 """The link layer of parcels: they use a contact whenever no plan's hop does."""
 
+from collections.abc import Callable
+from itertools import dropwhile
 from typing import NamedTuple
 
 import numpy as np
@@ -7,7 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.true_rates import FactorProfile
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Segments
-from orbital_rebalancer.records.arrays import HOP
+from orbital_rebalancer.records.arrays import HOP, LOOPBACK_CONTACT
 from orbital_rebalancer.records.schedule import Schedule
 
 
@@ -53,6 +55,15 @@ class LinkOccupancy:
         """Forget the epochs that no parcel with a ready_s from time_s on can overlap."""
         self._start_s = max(self._start_s, time_s)
         self._epochs = [epoch for epoch in self._epochs if epoch.deadline_s > time_s]
+
+    def discard_closed(self, time_s: float, read_contact: Callable[[int], RecordArray]) -> None:
+        """Forget the first epochs whose contacts have all closed by time_s."""
+
+        def has_closed(epoch: _EpochHops) -> bool:
+            rows = map(read_contact, set(epoch.contacts.tolist()) - {LOOPBACK_CONTACT})
+            return all((row["end_s"] + row["light_s"]).item() < time_s for row in rows)
+
+        self._epochs = list(dropwhile(has_closed, self._epochs))
 
     def find_transmission(
         self, parcel: Parcel, row: RecordArray, factors: FactorProfile | None = None
