@@ -3,7 +3,8 @@
     python benchmarks/long_job.py OUTPUT_DIRECTORY ROUND_COUNT[,ROUND_COUNT...] RUN_ARGUMENTS...
 
 One JSON line follows each of the round counts. The job is interrupted after the last, so that
-`resume` can be timed. A process's memory is its PSS without files, in MiB.
+`resume` can be timed. A process has its PSS and its RSS, both in MiB and without files. Its PSS also
+grows when other processes copy the pages that they have shared with it since their fork.
 """
 
 import contextlib
@@ -25,17 +26,19 @@ SAMPLE_INTERVAL_S = 0.5
 def find_role(process):
     """Return `satN` or `coordinator` from the files that the process has open, else its id."""
     for file in process.open_files():
+        if file.path.endswith("commit-log.sqlite"):
+            return "coordinator"  # or the in-process engine
+    for file in process.open_files():
         if match := re.search(r"/satellites/(\d+)/journal", file.path):
             return f"sat{match[1]}"
-        if file.path.endswith("commit-log.sqlite"):
-            return "coordinator"
     return f"process{process.pid}"
 
 
 def measure_memory_mib(process):
     lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
     sizes_kib = {name: int(size) for name, size, _ in map(str.split, lines)}
-    return round((sizes_kib["Pss:"] - sizes_kib["Pss_File:"]) / 1024, 1)
+    pss_kib = sizes_kib["Pss:"] - sizes_kib["Pss_File:"]
+    return round(pss_kib / 1024, 1), round(sizes_kib["Anonymous:"] / 1024, 1)
 
 
 def measure_processes(launcher):
@@ -73,7 +76,7 @@ def main():
             result = {
                 "round_count": round_count,
                 "wall_s": round(time.perf_counter() - started_s),
-                "total_mib": round(sum(memory_mib.values())),
+                "total_mib": round(sum(pss_mib for pss_mib, _ in memory_mib.values())),
                 "memory_mib": memory_mib,
                 "files_mib": measure_files_mib(Path(directory)),
             }
