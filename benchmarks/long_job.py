@@ -3,7 +3,7 @@
     python benchmarks/long_job.py OUTPUT_DIRECTORY ROUND_COUNT[,ROUND_COUNT...] RUN_ARGUMENTS...
 
 One JSON line follows each of the round counts. The job is interrupted after the last, so that
-`resume` can be timed. A process has its PSS and its RSS, both in MiB and without files. Its PSS also
+`resume` can be timed. A process has its PSS and its RSS, in MiB and without files. Its PSS also
 grows when other processes copy the pages that they have shared with it since their fork.
 """
 
