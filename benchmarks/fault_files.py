@@ -118,7 +118,7 @@ def read_store(directory: Path, initial_owners: Any, size: int, includes_unindex
 
 def read_gauges(host_directory: Path) -> dict[int, tuple[float, float]]:
     """Return (time_s, level_wh) for each satellite of the host."""
-    slots = struct.iter_unpack("<?2d4079x", read_file(host_directory / "gauges"))
+    slots = struct.iter_unpack("<?2d495x", read_file(host_directory / "gauges"))
     return {
         index: (time_s, level_wh)
         for index, (is_set, time_s, level_wh) in enumerate(slots)

@@ -58,7 +58,7 @@ def has_sync(calls, name):
 def test_all_gauges_are_durable_before_the_first_entry(calls):
     before = calls[: calls.index(["Genesis"])]
     sizes = [int(call[2]) for call in before if call[0] == "sync" and ".gauges." in call[1]]
-    assert sizes == [4096 * SATELLITE_COUNT]
+    assert sizes == [512 * SATELLITE_COUNT]
     assert has_sync(before[before.index(["rename", "gauges"]) :], "run")
 
 

@@ -1,10 +1,9 @@
 """A power loss keeps only what was synced, and a satellite acts once write_gauge has returned."""
 
 import errno
-import fcntl
 import os
-from os import pwrite as write_at_offset
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -25,21 +24,12 @@ def read_durable_gauge(tmp_path, tmp_path_factory, monkeypatch):
         else:
             (durable_directory / path.name).write_bytes(path.read_bytes())
 
-    def write_slot(descriptor, data, offset):
-        """With O_DSYNC, exactly the written range becomes durable."""
-        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC:
-            copy = os.open(durable_directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT)
-            write_at_offset(copy, data, offset)
-            os.close(copy)
-        return write_at_offset(descriptor, data, offset)
-
     def read_gauge(satellite, read_slot=GaugeFile.read_gauge):
         has_name = GAUGE_FILE_NAME in durable_names
         return read_slot(GaugeFile(durable_directory, satellite, 1)) if has_name else None
 
     monkeypatch.setattr(os, "fsync", sync_descriptor)
     monkeypatch.setattr(os, "fdatasync", sync_descriptor)
-    monkeypatch.setattr(os, "pwrite", write_slot)
     return read_gauge
 
 
@@ -56,13 +46,8 @@ def test_debit_is_synced_again_after_an_incomplete_write(
 ):
     gauge_file, gauge = GaugeFile(tmp_path, 0, 1), Gauge(10.0, 59.0)
     gauge_file.write_gauge(Gauge(0.0, 60.0))
-
-    def write_without_sync(*arguments):
-        write_at_offset(*arguments)
-        raise OSError(errno.EIO, "I/O error")
-
     with monkeypatch.context() as patch:
-        patch.setattr(os, "pwrite", write_without_sync)
+        patch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "I/O error")))
         with pytest.raises(OSError, match="I/O error"):
             gauge_file.write_gauge(gauge)
     (GaugeFile(tmp_path, 0, 1) if is_restarted else gauge_file).write_gauge(gauge)
@@ -77,4 +62,4 @@ def test_account_copy_is_durable_with_its_gauge(tmp_path, read_durable_gauge):
         assert read_durable_gauge(3, GaugeFile.read_account_copy) == copy
     gauge_file.write_gauge(gauge)
     assert read_durable_gauge(3, GaugeFile.read_account_copy) is None
-    assert (tmp_path / GAUGE_FILE_NAME).stat().st_size == 3 * 4096 + 512  # a slot is one sector
+    assert (tmp_path / GAUGE_FILE_NAME).stat().st_size == 4 * 512  # no slot crosses a sector

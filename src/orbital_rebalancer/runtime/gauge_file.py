@@ -18,8 +18,7 @@ GAUGE_FILE_NAME = "gauges"
 SLOT_VERSION = 2
 _SLOT = struct.Struct(f"<B6dQ7x2Q{MAX_ACCOUNT_COPY_BYTES}s")
 """One disk sector: SLOT_VERSION if it was written, a Gauge, a start id and an AccountCopy."""
-SLOT_BYTES = 4096
-"""A sync writes a whole page, and would wait for the other satellites whose slots are in it."""
+SLOT_BYTES = _SLOT.size
 _NO_COPY = AccountCopy(0, 0, b"")
 
 
@@ -40,13 +39,13 @@ def write_gauges(directory: Path, gauges: Mapping[int, StoredGauge]) -> None:
     with replace_file(directory / GAUGE_FILE_NAME) as path, path.open("wb") as file:
         for satellite, slot in gauges.items():
             file.seek(satellite * SLOT_BYTES)
-            file.write(_encode_slot(*slot).ljust(SLOT_BYTES, b"\0"))
+            file.write(_encode_slot(*slot))
     sync_path(directory)
 
 
 def _decode_slot(data: bytes) -> StoredGauge | None:
     version, *values, start_id, synced_count, stop, frame = _SLOT.unpack(
-        data.ljust(_SLOT.size, b"\0")
+        data.ljust(SLOT_BYTES, b"\0")
     )
     account_copy = AccountCopy(synced_count, stop, frame) if stop else None
     return StoredGauge(Gauge(*values), start_id, account_copy) if version == SLOT_VERSION else None
@@ -57,7 +56,7 @@ def read_stored_gauges(directory: Path) -> dict[int, StoredGauge]:
     path = directory / GAUGE_FILE_NAME
     data = path.read_bytes() if path.exists() else b""
     offsets = range(0, len(data), SLOT_BYTES)
-    slots = (_decode_slot(data[offset : offset + _SLOT.size]) for offset in offsets)
+    slots = (_decode_slot(data[offset : offset + SLOT_BYTES]) for offset in offsets)
     return {satellite: slot for satellite, slot in enumerate(slots) if slot is not None}
 
 
@@ -68,15 +67,13 @@ def read_gauges(directory: Path) -> dict[int, Gauge]:
 
 class GaugeFile:
     def __init__(self, directory: Path, satellite: int, start_id: int, syncs: bool = True) -> None:
-        # O_DSYNC syncs only the written range, whereas fdatasync waits for every dirty slot.
-        flags = os.O_RDWR | os.O_CREAT | (os.O_DSYNC if syncs else 0)
-        self._descriptor = os.open(directory / GAUGE_FILE_NAME, flags, 0o644)
+        self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
         self._directory, self._offset = directory, satellite * SLOT_BYTES
         self._start_id, self._syncs = start_id, syncs
         self._synced_slot: bytes | None = None
 
     def _read_slot(self) -> bytes:
-        return os.pread(self._descriptor, _SLOT.size, self._offset)
+        return os.pread(self._descriptor, SLOT_BYTES, self._offset)
 
     def read_gauge(self) -> Gauge | None:
         """Return None if the host has lost the slot."""
@@ -95,6 +92,7 @@ class GaugeFile:
         os.pwrite(self._descriptor, slot, self._offset)
         if not self._syncs:
             return
+        os.fdatasync(self._descriptor)
         if self._synced_slot is None:
             sync_path(self._directory)
         self._synced_slot = slot

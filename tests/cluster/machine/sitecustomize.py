@@ -1,25 +1,17 @@
 """On PYTHONPATH, this gives a launcher its own name resolution and a disk that can be slow."""
 
-import fcntl
 import os
 import socket
 import time
 
 SLOW_SYNC_S = 1.0
-_fdatasync, _pwrite, _getaddrinfo = os.fdatasync, os.pwrite, socket.getaddrinfo
+_fdatasync, _getaddrinfo = os.fdatasync, socket.getaddrinfo
 
 
 def sync_slowly(descriptor):
     if os.path.exists(os.environ["SLOW_DISK_FILE"]):
         time.sleep(SLOW_SYNC_S)
     _fdatasync(descriptor)
-
-
-def write_slowly(descriptor, data, offset):
-    is_synced = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC
-    if is_synced and os.path.exists(os.environ["SLOW_DISK_FILE"]):
-        time.sleep(SLOW_SYNC_S)
-    return _pwrite(descriptor, data, offset)
 
 
 def resolve_through_proxy(host, port, *arguments, **options):
@@ -29,6 +21,6 @@ def resolve_through_proxy(host, port, *arguments, **options):
 
 
 if "SLOW_DISK_FILE" in os.environ:
-    os.fdatasync, os.pwrite = sync_slowly, write_slowly
+    os.fdatasync = sync_slowly
 if "PROXY_ADDRESS" in os.environ:
     socket.getaddrinfo = resolve_through_proxy
