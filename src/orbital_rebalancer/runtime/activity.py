@@ -21,8 +21,6 @@ class SharedCounters:
         """Per endpoint, the unscheduled faults since it last made progress."""
         self.has_unfinished_training = allocate_counters(endpoint_count)
         """Per satellite. SatelliteProgress writes it."""
-        self.gauge_sync_times_ns = allocate_counters(2)
-        """Any satellite writes them. See gauge_file.py."""
         self.exclusions = allocate_counters(host_count)
         """Per host. Odd while the leader leaves the host out. A change ends older connections."""
         self.launcher_ticks = allocate_counters(2)

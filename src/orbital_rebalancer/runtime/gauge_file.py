@@ -6,14 +6,12 @@ makes a debit durable in both.
 
 import os
 import struct
-import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.records.store import Gauge
-from orbital_rebalancer.runtime.activity import allocate_counters
 from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES, AccountCopy
 
 GAUGE_FILE_NAME = "gauges"
@@ -22,10 +20,6 @@ _SLOT = struct.Struct(f"<B6dQ7x2Q{MAX_ACCOUNT_COPY_BYTES}s")
 """One disk sector: SLOT_VERSION if it was written, a Gauge, a start id and an AccountCopy."""
 SLOT_BYTES = _SLOT.size
 _NO_COPY = AccountCopy(0, 0, b"")
-SYNC_POLL_INTERVAL_S = 200e-6
-MAX_SYNC_WAIT_NS = 3_000_000
-"""After this time, a satellite no longer waits for another one's sync."""
-_RUNNING, _COMPLETED = 0, 1
 
 
 class StoredGauge(NamedTuple):
@@ -71,34 +65,8 @@ def read_gauges(directory: Path) -> dict[int, Gauge]:
     return {satellite: slot.gauge for satellite, slot in read_stored_gauges(directory).items()}
 
 
-def _sync_in_group(descriptor: int, sync_times_ns: memoryview) -> None:
-    """Return once any process has completed a sync of the file that began after this call.
-
-    sync_times_ns has the starts of a running and of a completed sync. It needs no lock: a race, or
-    a process that stops within its sync, only causes further syncs.
-    """
-    called_ns = now_ns = time.monotonic_ns()
-    while sync_times_ns[_COMPLETED] <= called_ns:
-        if now_ns - min(sync_times_ns[_RUNNING], called_ns) > MAX_SYNC_WAIT_NS:
-            sync_times_ns[_RUNNING] = now_ns
-            os.fdatasync(descriptor)
-            sync_times_ns[_COMPLETED], sync_times_ns[_RUNNING] = now_ns, 0
-            return
-        time.sleep(SYNC_POLL_INTERVAL_S)
-        now_ns = time.monotonic_ns()
-
-
 class GaugeFile:
-    def __init__(
-        self,
-        directory: Path,
-        satellite: int,
-        start_id: int,
-        syncs: bool = True,
-        sync_times_ns: memoryview | None = None,
-    ) -> None:
-        """sync_times_ns is SharedCounters.gauge_sync_times_ns."""
-        self._sync_times_ns = sync_times_ns or allocate_counters(2)
+    def __init__(self, directory: Path, satellite: int, start_id: int, syncs: bool = True) -> None:
         self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
         self._directory, self._offset = directory, satellite * SLOT_BYTES
         self._start_id, self._syncs = start_id, syncs
@@ -124,7 +92,7 @@ class GaugeFile:
         os.pwrite(self._descriptor, slot, self._offset)
         if not self._syncs:
             return
-        _sync_in_group(self._descriptor, self._sync_times_ns)
+        os.fdatasync(self._descriptor)
         if self._synced_slot is None:
             sync_path(self._directory)
         self._synced_slot = slot

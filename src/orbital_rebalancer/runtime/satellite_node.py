@@ -51,13 +51,7 @@ class SatelliteNode:
         host, job, satellite = self._host, self._host.job, self._satellite
         self._disk, self._store = self._recover_store(is_fresh)
         start_id = get_start_id(host.history_path)
-        self._gauge = GaugeFile(
-            host.directory.root,
-            satellite,
-            start_id,
-            self.SYNCS_GAUGE,
-            host.counters.gauge_sync_times_ns,
-        )
+        self._gauge = GaugeFile(host.directory.root, satellite, start_id, self.SYNCS_GAUGE)
         self.read_gauge, self.write_gauge = self._gauge.read_gauge, self._gauge.write_gauge
         self._store.restore_account(self._gauge.read_account_copy())
         # The copy would undo a scheduled fault that replaces the journal by an older one.
