@@ -18,9 +18,16 @@ from orbital_rebalancer.records.lease_rules import (
 LEASE_ORBIT_COUNT = 4
 
 
-def compute_heartbeat_interval_s(time_s: float) -> float:
-    """Return how long a leader may stay silent at time_s."""
-    return max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+def compute_heartbeat_interval_s(time_s: float, state: CommittedState, commit_s: float) -> float:
+    """Return how long a leader may stay silent at time_s. state is the newest that the caller has.
+
+    While rounds lose updates, leaders fail often too. A needless rescuer can abandon only the work
+    since commit_s, when the ground last committed some, so half of that time is then enough.
+    """
+    interval_s = HEARTBEAT_INTERVAL_SHARE * time_s
+    if state.loss_shares:
+        interval_s = min(interval_s, (time_s - commit_s) / 2)
+    return max(MIN_HEARTBEAT_INTERVAL_S, interval_s)
 
 
 def compute_expiry_s(energy: EnergyModel, time_s: float) -> float:

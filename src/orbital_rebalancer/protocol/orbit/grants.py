@@ -69,12 +69,17 @@ class GroundOutbox:
         """Whether the budget covers energy_wh, as far as the ground knows the spending."""
         return self._log.committed.spent_wh + energy_wh <= self.budget_wh
 
+    def compute_interval_s(self) -> float:
+        """Return for how long a leader may be silent now."""
+        committed = self._log.committed
+        return compute_heartbeat_interval_s(self._courier.time_s, committed, committed.time_s)
+
     def compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
         """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
         courier, leader = self._courier, self.state.leader
         if arrival_s < math.inf:
             arrival_s = yield from courier.predict_arrival_s(leader, courier.node, arrival_s)
-        slack_s = compute_heartbeat_interval_s(courier.time_s)
+        slack_s = self.compute_interval_s()
         return PROBE_LATENCY_FACTOR * (arrival_s - courier.time_s) + slack_s
 
 
@@ -232,7 +237,7 @@ class GrantSender:
         request = self._build_request(self._build_grant(weights, has_model=True))
         best, _ = yield from self._route_around(request, avoided)
         source = None
-        latest_s = best.arrival_s + (1 - supply.asked_count) * compute_heartbeat_interval_s(time_s)
+        latest_s = best.arrival_s + (1 - supply.asked_count) * self._outbox.compute_interval_s()
         for keeper in supply.keepers:
             ready_s = yield from courier.predict_arrival_s(courier.node, keeper, time_s)
             if ready_s < latest_s:
@@ -333,7 +338,7 @@ class GrantSender:
         """
         courier, holder = self._courier, request.destination
         routing = yield from courier.route_request(request)
-        latest_s = courier.time_s + compute_heartbeat_interval_s(courier.time_s)
+        latest_s = courier.time_s + self._outbox.compute_interval_s()
         latest_s += len(routing.routes) * (routing.arrival_s - courier.time_s)
         # The crosslinks of a doubtful holder may have failed, so it is first tried without relays.
         options = [set(range(courier.node)), avoided] if holder in avoided else [avoided]

@@ -22,7 +22,6 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     ModelRequest,
     Report,
     compute_expiry_s,
-    compute_heartbeat_interval_s,
     slice_entries,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
@@ -257,7 +256,7 @@ class LeaseManager:
             state.unanswered = sorted({*state.unanswered, state.supply.holder})
         if state.probes or state.is_probed or state.suspects or state.rescuer is not None:
             state.due_s = time_s
-            self._note_leader(report.leader, time_s + compute_heartbeat_interval_s(time_s))
+            self._note_leader(report.leader, time_s + self._outbox.compute_interval_s())
         state.suspects, state.probation_end_s = [], 0.0
         self._grants.cancel_supply()
 
@@ -399,7 +398,7 @@ class LeaseManager:
         elif reason:
             self._grants.cancel_supply()
             state.leader = state.leader if state.last_leader is None else state.last_leader
-            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+            state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
 
     def _handle_silence(self) -> Effects[bool]:
         """Take the next step: a probe, the search for a rescuer, or its Grant.
@@ -420,7 +419,7 @@ class LeaseManager:
         elif time_s < state.mailbox.reassembly_deadline_s or (
             has_answered and self._grants.is_uplinking
         ):
-            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+            state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
         else:
             return (yield from self._choose_rescuer())
         return True
@@ -436,7 +435,7 @@ class LeaseManager:
         state.suspects = list(dict.fromkeys([*state.suspects, state.leader]))
         schedule = (yield from self._grants.plan_rescue()).schedule
         if schedule is None:
-            state.expect_heartbeat(time_s + compute_heartbeat_interval_s(time_s))
+            state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
             return True
         if schedule.successor is None:
             return False
@@ -491,7 +490,7 @@ class LeaseManager:
         routing = yield from self._courier.route_bundle(state.leader, notice, self._log.committed)
         state.probe_deadline_s = min(state.probe_deadline_s, time_s + self._training.contact_wait_s)
         if time_s < state.probe_deadline_s and not self._outbox.can_afford(routing.energy_wh):
-            state.due_s = time_s + compute_heartbeat_interval_s(time_s)
+            state.due_s = time_s + self._outbox.compute_interval_s()
             return
         self._courier.post_bundle(state.leader, self._outbox.add_uplink(notice, routing), routing)
         timeout_s = yield from self._outbox.compute_reply_timeout_s(routing.arrival_s)

@@ -150,9 +150,13 @@ class LeaderOutbox:
         routing = yield from self._courier.route_bundle(destination, bundle, self._replica.state)
         return self._post_bundle(destination, bundle, routing)
 
+    def _compute_interval_s(self, time_s: float) -> float:
+        replica = self._replica
+        return compute_heartbeat_interval_s(time_s, replica.state, replica.notice.time_s)
+
     def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
         """Promise the next heartbeat from leader, which cannot send one before busy_until_s."""
-        send_s = busy_until_s + compute_heartbeat_interval_s(self._courier.time_s)
+        send_s = busy_until_s + self._compute_interval_s(self._courier.time_s)
         self._tenure.downlink.next_heartbeat = leader, send_s
         arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, send_s)
         downlink = self._tenure.downlink
@@ -172,7 +176,7 @@ class LeaderOutbox:
         )
         if notice.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self.spending.budget_wh:
             return math.inf
-        return routing.arrival_s + compute_heartbeat_interval_s(routing.arrival_s)
+        return routing.arrival_s + self._compute_interval_s(routing.arrival_s)
 
     def confirm_stop(self) -> Effects[None]:
         """Send the last bundle of this fork."""
