@@ -1,5 +1,6 @@
 """Everything that the processes of a run share, and the configuration of each."""
 
+import math
 import struct
 import time
 from collections.abc import Callable, Iterable
@@ -116,11 +117,15 @@ class Job:
         return bool(self.faults) or self.scenario.faults.has_seeded_faults
 
     @cached_property
-    def has_disk_faults(self) -> bool:
-        settings, kinds = self.scenario.faults, {fault.kind for fault in self.faults}
-        if settings.random_per_epoch or settings.random_per_hour:
-            kinds.update(settings.random_kinds)
-        return not kinds.isdisjoint(DAMAGING_FAULT_KINDS)
+    def disk_faults_end_s(self) -> float | None:
+        """No scheduled or random fault damages a disk later. None if none ever does."""
+        settings = self.scenario.faults
+        faults = [fault for fault in self.faults if fault.kind in DAMAGING_FAULT_KINDS]
+        is_random = settings.random_per_epoch or settings.random_per_hour
+        is_random = is_random and not {*settings.random_kinds}.isdisjoint(DAMAGING_FAULT_KINDS)
+        if is_random or any(fault.roles for fault in faults):  # a role's fault waits for a plan
+            return math.inf
+        return max((fault.end_s for fault in faults), default=None)
 
     @cached_property
     def true_world(self) -> TrueWorld:
@@ -300,5 +305,5 @@ class Job:
             read_contact=self.world.contacts.get_row,
             get_link_factors=self.true_world.rates.get_link,
             downlink_end_s=find_ground_end_s(self.world, is_uplink=False),
-            has_disk_faults=self.has_disk_faults,
+            disk_faults_end_s=self.disk_faults_end_s,
         )

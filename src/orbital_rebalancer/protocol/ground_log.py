@@ -47,7 +47,7 @@ class GroundLog(LogFold):
         self._config, self._term = config, term
         self._resolver = ChainResolver()
         self.committed = CommittedState.from_genesis(config.genesis)
-        self.stopping = StoppingRule(config.scenario, self.committed, config.has_disk_faults)
+        self.stopping = StoppingRule(config.scenario, self.committed, config.disk_faults_end_s)
         self.server = VersionStore(config.model, config.evaluate, config.start_evaluation)
         self.journal = ServiceJournal()
         budget_wh = config.scenario.training.energy_budget_wh

@@ -42,8 +42,8 @@ class LeaderConfig:
     """Returns the CONTACT row with an index."""
     downlink_end_s: float
     """The contact or sunlight table lets no report arrive after this time."""
-    has_disk_faults: bool
-    """Whether a scheduled or random fault can destroy tiles. It only decides when the job ends."""
+    disk_faults_end_s: float | None
+    """Until then, if ever, a fault of the scenario can destroy tiles. See StoppingRule."""
     get_link_factors: Callable[[int, int], FactorProfile | None] = lambda *_: None
     """Of the true rate between two nodes. Only the time service reads them, to time the parcels."""
     start_evaluation: Callable[[Float32Array], PendingRecalls] | None = None

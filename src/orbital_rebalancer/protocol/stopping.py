@@ -51,13 +51,14 @@ class StoppingRule:
     """Follows the commits. Only the restoration depends on the wall clock and the hosts."""
 
     def __init__(
-        self, scenario: Scenario, committed: CommittedState, has_disk_faults: bool = False
+        self, scenario: Scenario, committed: CommittedState, disk_faults_end_s: float | None = None
     ) -> None:
-        """has_disk_faults is whether a scheduled or random fault of scenario can destroy tiles."""
+        """Until disk_faults_end_s, if any, the faults of scenario can destroy tiles."""
         self._scenario, self._settings, self._committed = scenario, scenario.training, committed
         self.target_epoch: int | None = None
         """The epoch that reached the target within the horizon. Later ones only restore tiles."""
-        self._may_have_losses, self._has_silence = has_disk_faults, False
+        self._may_have_losses, self._has_silence = disk_faults_end_s is not None, False
+        self._disk_faults_end_s = math.inf if disk_faults_end_s is None else disk_faults_end_s
         self._has_unscheduled_faults = not scenario.faults.has_faults
         """Whether silence may have a cause outside the scenario, which can also replace a disk."""
         self._unreported: BoolArray = np.zeros_like(committed.silent)
@@ -163,7 +164,8 @@ class StoppingRule:
 
     def _update_awaited_reports(self, commit: Commit) -> None:
         previous, is_complete = self._committed, commit.find_complete_reports()
-        if self.is_restoring and self._needs_reports:  # its failure may have damaged its disk
+        may_be_damaged = self._has_unscheduled_faults or previous.time_s <= self._disk_faults_end_s
+        if self.is_restoring and self._needs_reports and may_be_damaged:
             self._unreported |= commit.silent & ~previous.silent & _find_replaceable(previous)
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete

@@ -1,6 +1,4 @@
-"""Open bug: an outage costs its satellite the whole plan, and the ground's polls grow to 300 s."""
-
-from known_issues.support import guard_setup, mark_known_issue
+"""After the last disk fault, a satellite's outage does not make the job await it again."""
 
 import orbital_rebalancer
 
@@ -18,13 +16,12 @@ SETTINGS = {
 }
 
 
-@mark_known_issue("satellites report at the end of an epoch that is ten bursts long")
 def test_job_with_short_outages_ends_soon_after_its_target(tmp_path):
     (path := tmp_path / "faults.csv").write_text(
         "time_s,kind,target,duration_s\n3,corrupt_disk,sat5,0"
     )
     scenario = orbital_rebalancer.load_scenario(None, SETTINGS | {"faults.schedule": str(path)})
     result = orbital_rebalancer.run(scenario, tmp_path / "run", engine="in-process")
-    with guard_setup():
-        assert result.reached_target
+    assert result.reached_target
     assert result.summary["restoration_s"] < 1500
+    assert not any(result.summary["missing_tile_counts"].values())
