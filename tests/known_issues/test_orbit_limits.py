@@ -1,8 +1,6 @@
-"""Open limits of the leader in orbit, and of the deletion of a tile's second copy."""
+"""An open limit of the deletion of a tile's second copy."""
 
-import pytest
 from known_issues.support import guard_setup, mark_known_issue
-from protocol.orbit.test_restoration_between_leases import run_extended_job
 from protocol.test_last_copies import RECEIVER, SENDER, build_move, replace_disk
 
 from orbital_rebalancer.base.ranges import subtract_ranges
@@ -30,11 +28,3 @@ def test_tile_survives_damage_just_before_the_senders_deletion(tmp_path):
     ownership = cluster.leader.committed.ownership
     missing = list_intervals(ownership, ownership.is_missing)
     assert subtract_ranges(move.tiles, missing) == move.tiles
-
-
-@mark_known_issue("a job in orbit restores tiles only after its target")
-@pytest.mark.parametrize("rate_bps", [1e9, 2e7])
-def test_extension_restores_tiles(tmp_path, rate_bps):
-    with guard_setup():
-        cluster = run_extended_job(tmp_path, rate_bps)
-    assert not cluster.leader.committed.ownership.is_missing.any()

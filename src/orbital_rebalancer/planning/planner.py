@@ -29,6 +29,7 @@ from orbital_rebalancer.planning.leadership import (
 from orbital_rebalancer.planning.planner_state import PlannerState, decode_state, restore_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.redistribution import Redistributor
+from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.planning.review import review_decision
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
@@ -280,7 +281,12 @@ class Planner:
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = replace(snapshot, planner_state=state.to_bytes())
-            return build_lease_schedule(snapshot, state.path, strategy.charge_search(state, False))
+            lease = build_lease_schedule(snapshot, state.path, strategy.charge_search(state, False))
+            if snapshot.missing_counts.any() and lease.successor is not None:
+                return RestorationPlanner(self.scenario, self.world, None).add_to_lease(
+                    snapshot, lease
+                )
+            return lease
         if snapshot.leader is None and snapshot.round_count == 0:
             require_ground_capacity(self.scenario, self.world, option.demand.cost)
         if ready_s > start_s:

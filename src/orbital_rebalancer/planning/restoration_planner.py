@@ -9,12 +9,13 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
-from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_control_epoch
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MAX_WAIT_S,
+    MIN_WAIT_S,
     require_ground_contacts,
 )
 from orbital_rebalancer.planning.spending import require_budget
@@ -28,6 +29,11 @@ RESERVED_HOP_COUNT = 8
 MIN_EPOCH_S = 30.0
 MAX_EPOCH_S = 150.0
 
+MAX_LEASE_DELAY_SHARE = 0.1
+"""Of the mission time so far. The job may not need the tiles that delay its next lease."""
+UPLINK_TIME_RATIO = 2.0
+"""Tiles that delay a lease get this multiple of their time on one uplink."""
+
 
 class RestorationPlanner:
     """Gives the restorations all link time and nearly all energy."""
@@ -40,10 +46,42 @@ class RestorationPlanner:
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if contacts or budget are exhausted."""
+        require_ground_contacts(self._world, snapshot)
+        schedule, draft = self._schedule_uplinks(snapshot, self._choose_duration(snapshot))
+        if snapshot.epoch % 2 and (
+            probes := draft_probe_epoch(
+                self._world, snapshot, draft, draft.forest.deadline_s, self._scenario.seed
+            )
+        ):
+            schedule = probes.build_schedule(snapshot, PackedTransfers(FlowPlan()))
+        require_budget(self._scenario.training.energy_budget_wh, self._world, snapshot, schedule)
+        if self._target_s is None:
+            return replace(schedule, planner_state=snapshot.planner_state)
+        return replace(schedule, is_restoration=True)
+
+    def add_to_lease(self, snapshot: PlannerInput, lease: Schedule) -> Schedule:
+        """Return the idle epoch lease with the restoration of all missing tiles, if that is brief.
+
+        No plan of a leader in orbit can restore them.
+        """
+        training, lease_s = self._scenario.training, lease.deadline_s - lease.start_s
+        duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * self._compute_uplink_s(snapshot)
+        end_s = min(training.horizon_s, self._world.contacts.end_s)
+        is_brief = duration_s <= min(
+            lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, end_s - snapshot.time_s
+        )
+        if not is_brief or training.energy_budget_wh:
+            return lease
+        schedule, _ = self._schedule_uplinks(snapshot, max(duration_s, lease_s))
+        if len(schedule.transfers) == 0:
+            return lease
+        return replace(schedule, planner_state=lease.planner_state, successor=lease.successor)
+
+    def _schedule_uplinks(
+        self, snapshot: PlannerInput, duration_s: float
+    ) -> tuple[Schedule, RoundDraft]:
         world, count = self._world, self._world.satellite_count
-        require_ground_contacts(world, snapshot)
         hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
-        duration_s = self._choose_duration(snapshot)
         draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
         draft = draft.add_probes(world, snapshot)
         forest, budgets_wh = draft.forest, SPENDABLE_ENERGY_SHARE * draft.margins_wh
@@ -52,27 +90,19 @@ class RestorationPlanner:
         state.missing_counts[list(snapshot.possibly_leased)] = 0
         # Tiles that arrive before the report need no further epoch for their handoff.
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
-        schedule = draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state))
-        if snapshot.epoch % 2 and (
-            probes := draft_probe_epoch(
-                world, snapshot, draft, forest.deadline_s, self._scenario.seed
-            )
-        ):
-            schedule = probes.build_schedule(snapshot, PackedTransfers(FlowPlan()))
-        require_budget(self._scenario.training.energy_budget_wh, world, snapshot, schedule)
-        if self._target_s is None:
-            return replace(schedule, planner_state=snapshot.planner_state)
-        return replace(schedule, is_restoration=True)
+        return draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state)), draft
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """An epoch without a round has no updates to collect again."""
 
+    def _compute_uplink_s(self, snapshot: PlannerInput) -> float:
+        rate_bps = get_ground_rate(self._world, self._world.uplink_rate_bps, is_uplink=True)
+        tile_count = int(np.delete(snapshot.missing_counts, snapshot.possibly_leased, 0).sum())
+        return 8 * self._scenario.data.tile_bytes / rate_bps * tile_count
+
     def _choose_duration(self, snapshot: PlannerInput) -> float:
         scenario = self._scenario
-        rate_bps = get_ground_rate(self._world, self._world.uplink_rate_bps, is_uplink=True)
-        tile_s = 8 * scenario.data.tile_bytes / rate_bps
-        tile_count = int(np.delete(snapshot.missing_counts, snapshot.possibly_leased, 0).sum())
-        duration_s = min(MIN_EPOCH_S + tile_s * tile_count, MAX_EPOCH_S)
+        duration_s = min(MIN_EPOCH_S + self._compute_uplink_s(snapshot), MAX_EPOCH_S)
         if self._target_s is not None:  # a satellite may stay silent until the horizon
             backoff_s = min(BACKOFF_SHARE * (snapshot.time_s - self._target_s), MAX_WAIT_S)
             duration_s = max(duration_s, backoff_s)

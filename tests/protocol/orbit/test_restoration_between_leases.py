@@ -35,3 +35,9 @@ def test_lost_tiles_do_not_delay_the_next_lease(tmp_path, options):
     assert len(list_holders(cluster)) == 2
     rounds = [commit for commit in list_records(cluster, Commit) if commit.get_round()]
     assert all(commit.leader is not None for commit in rounds)
+
+
+@pytest.mark.parametrize(("rate_bps", "missing_count"), [(1e9, 0), (2e7, 0), (2e6, 40)])
+def test_extension_restores_tiles_if_that_is_brief(tmp_path, rate_bps, missing_count):
+    cluster = run_extended_job(tmp_path, rate_bps)
+    assert cluster.leader.committed.restorable_counts.sum() == missing_count
