@@ -9,13 +9,15 @@ from orbit_support import (
     build_mesh_job,
     get_violation_codes,
     list_records,
+    run_job,
     write_contacts,
 )
 from protocol.orbit.test_repair import LossyPlanner, finish_job
 
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
 CHAIN_LENGTH = 20
@@ -47,6 +49,26 @@ def test_buffering_relay_keeps_a_broken_sum_from_the_others(tmp_path):
 
     assert count_first_contributors(None) == 1
     assert count_first_contributors(LossyPlanner(job.planner)) >= 0.9 * CHAIN_LENGTH
+
+
+def test_ground_sends_a_keeper_sooner_while_rounds_lose_updates(tmp_path, monkeypatch):
+    """Only sat2 sees a station. The leader fails when a heartbeat may take 20 s."""
+    contacts = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e9"])
+    job = build_mesh_job(
+        tmp_path, **contacts, **{"training.horizon_s": 280, "planner.policy": "none"}
+    )
+    crash = build_fault("crash", (0,), 200, 9000)
+
+    def find_rescue(faults):
+        cluster = run_job(job, faults)
+        assert get_violation_codes(cluster) == set()
+        return next(item for item in list_records(cluster, Succession) if item.cause == "rescue")
+
+    usual = find_rescue([crash])
+    monkeypatch.setattr(CommittedState, "_add_loss_share", lambda *_: (0.1,))
+    early = find_rescue([crash])
+    assert (usual.leader, early.leader) == (3, 2)
+    assert early.time_s < usual.time_s
 
 
 @pytest.fixture(scope="module")

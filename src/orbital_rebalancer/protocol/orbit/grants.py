@@ -28,6 +28,8 @@ from orbital_rebalancer.protocol.orbit.lease_state import LeaseState, Supply
 from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 
+MAX_CONNECTED_LATENCY_S = 1.0
+"""A small bundle that takes longer waits for a contact."""
 PROBE_LATENCY_FACTOR = 1.5
 GRANT_NEED_PREFIX = "carrying the lease and its model to"
 
@@ -133,6 +135,21 @@ class GrantSender:
         snapshot = replace(present.build_snapshot(), has_kept_model=bool(self.list_keepers()))
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         return result
+
+    def prefer_keeper(self, rescuer: int) -> Effects[int]:
+        """Return rescuer or, while rounds lose updates, a keeper that is connected to it.
+
+        Each further bundle of a rescue may be lost too. A keeper needs only its Grant, and the
+        first of the list has passed the checkpoint to a station.
+        """
+        courier = self._courier
+        for _, keeper in self.list_keepers() if self._log.committed.loss_shares else ():
+            if keeper == rescuer:
+                break
+            arrival_s = yield from courier.predict_arrival_s(keeper, rescuer, courier.time_s)
+            if arrival_s <= courier.time_s + MAX_CONNECTED_LATENCY_S:
+                return keeper
+        return rescuer
 
     def cancel_supply(self) -> None:
         """Each contact's first parcel stays, because a hop that has begun is debited at its end."""

@@ -445,7 +445,7 @@ class LeaseManager:
             )
             state.probation_end_s = time_s + min(probation_s, time_s - self._log.committed.time_s)
         state.expect_heartbeat(schedule.deadline_s)
-        state.rescuer = schedule.successor
+        state.rescuer = yield from self._grants.prefer_keeper(schedule.successor)
         return True
 
     def _end_lease(self) -> Effects[None]:
