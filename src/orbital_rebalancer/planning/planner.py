@@ -473,7 +473,10 @@ class Planner:
         draft = self._draft_around_faults(snapshot, state, reservation) if may_train else None
         if draft and not self._should_skip_round(snapshot, state, draft, plan):
             return draft, plan
-        wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
+        idle_since_s = state.busy_until_s
+        if snapshot.leader is not None:  # Its own outage says nothing about the others'.
+            idle_since_s = max(idle_since_s, state.delayed_since_s or 0.0)
+        wait_s = choose_wait(self._training, self.world, snapshot, start_s - idle_since_s)
         wait_s = max(wait_s, plan.end_s - start_s)
         if snapshot.leader is not None:
             wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
@@ -532,31 +535,39 @@ class Planner:
 
         draft, duration_s = draft_from(snapshot)
         usual_s = min(state.round_s, state.decision.outcome.round_s)
-        delayed_since_s, state.delayed_since_s = state.delayed_since_s, UNSET
+        since_s, state.delayed_since_s = state.delayed_since_s, UNSET
         if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
+        if not (
+            snapshot.failed_links
+            or snapshot.slow_rates
+            or snapshot.unconfirmed
+            or snapshot.silent.any()
+        ):
+            return draft
+        if since_s is UNSET or snapshot.follows_outage:
+            since_s = snapshot.time_s
+        state.delayed_since_s = since_s
         # If a link is still down, the satellites behind it become suspects.
         without_failures = replace(snapshot, failed_links=())
         if snapshot.failed_links and (retry := draft_from(without_failures))[1] < limit_s:
             return retry[0]
-        if not (draft and (snapshot.slow_rates or snapshot.silent.any())):
-            return draft
-        # The failures may end at any time. Short epochs watch for that, until they have lasted
-        # long enough that waiting on would cost more than the long round can.
-        state.delayed_since_s = snapshot.time_s if delayed_since_s is UNSET else delayed_since_s
-        # A leader in orbit never stakes a long round on trainers that it has not heard from.
-        is_confirmed = (
-            2 * draft.sample_totals[list(snapshot.unconfirmed)].sum() <= draft.sample_totals.sum()
-        )
+        if draft is None:
+            return None
+        # A leader in orbit cannot end an epoch early, so it stakes no long one on silent trainers.
+        totals = draft.sample_totals
         if (
-            is_confirmed or snapshot.leader is None
-        ) and snapshot.time_s - state.delayed_since_s >= limit_s:
+            snapshot.leader is not None
+            and 2 * totals[list(snapshot.unconfirmed)].sum() > totals.sum()
+        ):
+            return None
+        # The failures may end at any time. Short epochs watch for that for a part of the round.
+        if snapshot.time_s - since_s >= limit_s or not (
+            snapshot.slow_rates or snapshot.silent.any()
+        ):
             return draft
-        silent = np.zeros_like(snapshot.silent)
-        is_explained = (
-            draft_from(replace(without_failures, silent=silent, slow_rates=()))[1] < limit_s
-        )
-        return None if is_explained else draft
+        healthy = replace(without_failures, silent=np.zeros_like(snapshot.silent), slow_rates=())
+        return None if draft_from(healthy)[1] < limit_s else draft
 
     def _draft_round(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation

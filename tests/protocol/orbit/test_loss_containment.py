@@ -10,12 +10,15 @@ from orbit_support import (
     get_violation_codes,
     list_records,
     run_job,
+    wrap_function,
     write_contacts,
 )
 from protocol.orbit.test_repair import LossyPlanner, finish_job
 
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.simulation.jobs import build_custom_job
@@ -71,6 +74,25 @@ def test_ground_sends_a_keeper_sooner_while_rounds_lose_updates(tmp_path, monkey
     assert early.time_s < usual.time_s
 
 
+def test_heartbeat_of_a_replaced_leader_does_not_delay_a_rescue(tmp_path, monkeypatch):
+    """sat0 returns after its standby has taken over, been committed and failed too."""
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": 150, "planner.policy": "none"})
+    faults = [build_fault("crash", (0,), 15, 85), build_fault("crash", (1,), 80, 9000)]
+    heard = []
+
+    @wrap_function(monkeypatch, LeaseManager, "_note_heartbeat")
+    def record_heartbeat(original, manager, heartbeat, leader):
+        due_s = manager._state.due_s
+        original(manager, heartbeat, leader)
+        if leader == 0 and heartbeat.next_arrival_s > 85:
+            heard.append(manager._state.due_s == due_s)
+
+    cluster = run_job(job, faults, standbys=(1,))
+    assert heard == [True]
+    assert "rescue" in [item.cause for item in list_records(cluster, Succession)]
+    assert get_violation_codes(cluster) == set()
+
+
 @pytest.fixture(scope="module")
 def mesh():
     """The planner of 120 satellites, and the snapshot of a leader that has no suspect."""
@@ -119,3 +141,29 @@ def test_last_standby_moves_to_a_distant_plane_while_satellites_fail(mesh):
         return total
 
     assert sum_plane_offsets(np.arange(120) == 100) > sum_plane_offsets(snapshot.silent)
+
+
+@pytest.mark.parametrize(
+    ("waited_s", "unconfirmed", "has_round"), [(0, (), False), (90, (), True), (90, (2, 3), False)]
+)
+def test_long_round_waits_for_a_suspect_and_needs_confirmed_trainers(
+    tmp_path, waited_s, unconfirmed, has_round
+):
+    """Without the suspect sat1, the leader reaches the others only after 250 s."""
+    rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(3)]
+    contacts = write_contacts(
+        tmp_path, [*rows, "sat0,sat2,250,9000,1e9", "gs0,sat0,0,9000,1e9"], ()
+    )
+    settings = {
+        "planner.policy": "none",
+        "training.horizon_s": 900,
+        "training.min_participation": 1.0,
+    }
+    planner = build_mesh_job(tmp_path, **contacts, **settings).planner
+    snapshot = replace(planner.build_initial_snapshot(), leader=0)
+    state = decode_state(
+        replace(snapshot, planner_state=planner.schedule_epoch(snapshot).planner_state)
+    )
+    state.delayed_since_s = 100.0 - waited_s
+    snapshot = replace(snapshot, time_s=100.0, silent=np.arange(4) == 1, unconfirmed=unconfirmed)
+    assert bool(len(planner._draft_epoch(snapshot, state)[0].training)) == has_round

@@ -120,6 +120,8 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     """See DownlinkState."""
     busy_until_s: float = 0.0
     """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
+    head_hash: bytes | msgspec.UnsetType = msgspec.UNSET
+    """From a leader that has conceded: its chain's last entry, which others may have extended."""
 
 
 class Report(Bundle, frozen=True, kw_only=True):

@@ -234,6 +234,9 @@ class LeaseManager:
     def _note_heartbeat(self, heartbeat: Heartbeat, leader: int) -> None:
         """That of a fork which can no longer be committed says nothing about the lease."""
         log, (base_hash, digest) = self._log, heartbeat.branch or (b"", b"")
+        head_hash = heartbeat.head_hash or log.head_hash
+        if head_hash != log.head_hash and head_hash in log.digests:
+            return
         if base_hash == log.head_hash or base_hash not in log.digests or digest in log.digests:
             self._note_leader(leader, heartbeat.next_arrival_s + HEARTBEAT_SLACK_S)
 

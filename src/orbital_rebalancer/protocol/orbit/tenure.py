@@ -163,6 +163,8 @@ class LeaderOutbox:
         heartbeat = Heartbeat(
             lease=self._lease, leader=leader, next_arrival_s=arrival_s, branch=downlink.branch
         )
+        if self._tenure.conceded_epoch is not None:
+            heartbeat = replace(heartbeat, head_hash=self._replica.head_hash)
         downlink.heartbeat_s = arrival_s = yield from self._send_bundle(self._ground, heartbeat)
         if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
             downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
