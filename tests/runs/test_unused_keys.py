@@ -52,6 +52,7 @@ def write_tables(tmp_path, monkeypatch):
         ("training.gradient_clip=1", "training.algorithm=local_muon", "training.algorithm=fedavg"),
         ("constellation.phasing=0", "constellation.planes=1", ""),
         ("data.skew=iid", "data.label_counts=a.csv", ""),
+        ("training.min_participation=1", "planner.policy=downlink ground.tiles_per_s=9", ""),
         ("data.alpha=2", "", "data.skew=dirichlet"),
         ("training.proximal_weight=1", "", "training.algorithm=fedprox"),
         ("training.learning_rate=1", "training.algorithm=kfac", "training.algorithm=fedavg"),

@@ -112,9 +112,11 @@ def compare_ground_training(run: RunData) -> list[str]:
     ground_s = run.forecast.get("ground_training_s")
     if ground_s is None or ground_s >= run.summary["mission_time_s"]:
         return []
+    if run.summary.get("ground_tile_count"):
+        return []
     return [
         "Downlinking a sample and training on the ground may be sooner. It would take an estimated "
-        f"{format_duration(ground_s)} if every downlink were always full."
+        f"{format_duration(ground_s)}. The policy downlink does that."
     ]
 
 

@@ -135,6 +135,8 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield keys, 'training.objective is "accuracy"'
     if training.aggregator == "ground":
         yield ["training.flops"], 'training.aggregator is "ground"'
+    if scenario.planner.policy == "downlink":
+        yield ["training.aggregator", "training.min_participation"], "no satellite trains"
     if scenario.planner.calibration or scenario.planner.predictor != "builtin":
         yield ["planner.pilot"], "planner.calibration or planner.predictor replaces the pilot"
     if not scenario.faults.has_random_faults:

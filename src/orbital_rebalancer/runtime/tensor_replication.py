@@ -47,7 +47,9 @@ def verify_log_version(store: TensorStore, log_version: int) -> None:
 
 def write_tensor_files(store: TensorStore, effect: StoreTensors) -> None:
     try:
-        store.remove_obsolete_files(effect.retained)
+        # The ground's tiles arrive in most epochs, and supersede no file until the next version.
+        if not any("-buffer-" in name for name in effect.files):
+            store.remove_obsolete_files(effect.retained)
         store.write_files(effect.files)
     except OSError as error:
         raise InfeasibleError(f"cannot write to {store.directory}: {error}") from error

@@ -8,8 +8,12 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.ground.downlinks import DownlinkScheduler
-from orbital_rebalancer.planning.ground.rounds import RoundScheduler, TrainingProgress
+from orbital_rebalancer.planning.ground.downlinks import DownlinkScheduler, count_class_tiles
+from orbital_rebalancer.planning.ground.rounds import (
+    RoundScheduler,
+    TrainingProgress,
+    count_balanced_tiles,
+)
 from orbital_rebalancer.planning.leadership import build_idle_schedule
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.planning.scheduling.waiting import (
@@ -26,6 +30,10 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 MIN_STOCK_S = 120.0
 """The ground requests the tiles that it could draw in this time, or in the mission time so far."""
+MAX_STOCK_RATIO, MIN_STOCK_COUNT = 20, 10_000
+"""While tiles are captured, common classes stop at that ratio of a balanced sample's share."""
+SUPPLIED_PAUSE_SHARE, MAX_SUPPLIED_PAUSE_S = 0.01, 45.0
+"""Once a class has all the tiles that it can use, plans are this share of the time so far apart."""
 MIN_RETRY_S = 5.0
 POLL_INTERVAL_S = 600.0
 """While tiles are captured, a plan goes to every satellite in reach this often."""
@@ -105,6 +113,10 @@ class GroundPlanner:
         if snapshot.missing_counts[:, intact_counts == 0].any() and snapshot.epoch % 2:
             return RestorationPlanner(self.scenario, self.world, None).schedule_epoch(snapshot)
         max_count = self.rounds.count_useful_tiles(progress, max(time_s, MIN_STOCK_S))
+        if (imaging := self.profile.imaging) and time_s < imaging.end_s and intact_counts.any():
+            balanced_count = count_balanced_tiles(intact_counts[intact_counts > 0])
+            stock_count = max(round(MAX_STOCK_RATIO * balanced_count), MIN_STOCK_COUNT)
+            max_count = min(max_count, stock_count)
         max_count = math.ceil(max_count / len(intact_counts))
         polls_all = snapshot.captures is not None and time_s >= state.next_poll_s
         schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all)
@@ -118,6 +130,9 @@ class GroundPlanner:
         else:
             retry_s = max(BACKOFF_SHARE * (time_s - state.last_transfer_s), MIN_RETRY_S)
         state.next_plan_s = min(self._downlinks.find_next_opening(later), time_s + retry_s)
+        if count_class_tiles(later).max() >= max_count:
+            pause_s = min(SUPPLIED_PAUSE_SHARE * time_s, MAX_SUPPLIED_PAUSE_S)
+            state.next_plan_s = max(state.next_plan_s, time_s + pause_s)
         if schedule is None or len(schedule.transfers):
             return schedule
         has_doubts = snapshot.silent.any() or snapshot.unconfirmed or snapshot.failed_links

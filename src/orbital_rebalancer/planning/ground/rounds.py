@@ -23,8 +23,10 @@ from orbital_rebalancer.training.sampler import compute_sample_counts
 from orbital_rebalancer.training.stage_release import CRITICAL_SAMPLE_COUNT, StageProgress
 from orbital_rebalancer.training.stages import adapt_recipe, list_stages
 
-MAX_DRAW_COUNT, REFERENCE_TILE_COUNT = 200, 1000
+MAX_DRAW_COUNT, REFERENCE_TILE_COUNT = 600, 1000
 """The ground waits once it has drawn each tile this often, and less often if it has more tiles."""
+FIXED_DURATION_DRAW_COUNT = 1000
+"""Replaces MAX_DRAW_COUNT if the best version is kept, so that overfitting costs no accuracy."""
 MIN_CLASS_TILE_COUNT = 20
 """The first round waits for this many tiles a class, on average."""
 MIN_SAMPLE_COUNT, IDLE_SAMPLE_COUNT = 100, 1000
@@ -40,11 +42,10 @@ SAMPLE_STREAM = 0x6D
 """Separates the random stream of the sample counts from the seed's other uses."""
 
 
-def _count_paced_samples(tile_counts: IntArray) -> float:
-    """Return the samples after which the ground waits for more than tile_counts[C]."""
+def count_balanced_tiles(tile_counts: IntArray) -> float:
+    """Return the size of a balanced sample that is worth as much as tile_counts[C]."""
     # The accuracy follows the scarce classes, and the harmonic mean does too.
-    balanced_count = len(tile_counts) / float(np.mean(1 / (tile_counts + 1)))
-    return MAX_DRAW_COUNT * min(balanced_count, math.sqrt(REFERENCE_TILE_COUNT * balanced_count))
+    return len(tile_counts) / float(np.mean(1 / (tile_counts + 1)))
 
 
 class TrainingProgress(msgspec.Struct):
@@ -102,6 +103,12 @@ class RoundScheduler:
     def _get_next_stage(self, stage: Stage) -> Stage:
         return self._stages[min(self._stages.index(stage) + 1, len(self._stages) - 1)]
 
+    def _count_paced_samples(self, tile_counts: IntArray) -> float:
+        """Return the samples after which the ground waits for more than tile_counts[C]."""
+        is_fixed, count = self._training.has_fixed_duration, count_balanced_tiles(tile_counts)
+        draw_count = FIXED_DURATION_DRAW_COUNT if is_fixed else MAX_DRAW_COUNT
+        return draw_count * min(count, math.sqrt(REFERENCE_TILE_COUNT * count))
+
     def find_idle_end(self, progress: TrainingProgress) -> float:
         """Return when a round is due even without further tiles."""
         if not progress.sample_count:
@@ -125,7 +132,7 @@ class RoundScheduler:
             return bool(counts.sum() >= min_count)
         recent_accuracy = max(snapshot.accuracies[1 - TARGET_STREAK :], default=0.0)
         return bool(
-            progress.sample_count < _count_paced_samples(counts[total_counts > 0])
+            progress.sample_count < self._count_paced_samples(counts[total_counts > 0])
             or recent_accuracy >= self._training.planned_accuracy
         )
 
@@ -151,7 +158,7 @@ class RoundScheduler:
         progress.sample_count, progress.end_s = progress.sample_count + total, end_s + cost.commit_s
         # A stage saves time only as far as the next one could not keep pace with the downlinks.
         stage_s, next_stage_s = (
-            max(self._costs[key].sample_s * _count_paced_samples(counts), snapshot.time_s)
+            max(self._costs[key].sample_s * self._count_paced_samples(counts), snapshot.time_s)
             for key in (stage, self._get_next_stage(stage))
         )
         time_ratio = next_stage_s / stage_s
@@ -166,7 +173,7 @@ class RoundScheduler:
             return training.samples_per_round
         cost, total = self._costs[progress.stage.stage], IDLE_SAMPLE_COUNT
         assert snapshot.ground_counts is not None
-        if cost.sample_s * _count_paced_samples(snapshot.ground_counts) > snapshot.time_s:
+        if cost.sample_s * self._count_paced_samples(snapshot.ground_counts) > snapshot.time_s:
             # Rounds of n samples take (overhead + n) * (1 + CRITICAL_SAMPLE_COUNT / n) in all.
             overhead_count = (cost.fixed_s + cost.commit_s) / cost.sample_s
             total = max(round(math.sqrt(overhead_count * CRITICAL_SAMPLE_COUNT)), MIN_SAMPLE_COUNT)
