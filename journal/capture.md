@@ -31,7 +31,7 @@ real crash is no event of the mission, and loses nothing. After a real wipe, the
 
 ## What the simulator found
 
-The first 132 seeds had 6 failures, and the next 200 had one.
+The first 132 seeds had 6 failures, and a rerun of 200 had one. After these fixes, 600 new seeds passed.
 
 | Failure | Cause | Fix |
 |---|---|---|
@@ -43,7 +43,7 @@ The first 132 seeds had 6 failures, and the next 200 had one.
 
 The planner is built from each satellite's total, spread evenly over the classes, and from the number of images that are due at each time. Only
 `Dataset.captures` has the labels, so no caller can pass them by mistake. Each epoch builds a planner for the reported counts.
-That took 10% to 29% of the study's CPU time, of which two thirds was one region map per recipe. They now share one.
+That took 10% to 29% of the study's CPU time, of which two thirds was one region map per recipe. They now share one, and the options of other stages are built on demand.
 
 A decision uses *expected* tiles, because a satellite that has never reported would otherwise look empty, and no leader would visit it. Roll-outs add the expected captures after every step.
 
@@ -54,6 +54,9 @@ the fifth power of the lack of tiles.
 |---|---|---|---|
 | A leader's stock is rated as if the model were far below what its tiles support. | The job's progress stays near 0, so the stock kept that discount for ever. At 14,209 s it looked 5 times better than the ground. The accuracy fell from 0.79 to 0.62. | No discount with a fixed duration. | The stock looks 10^4 times worse, and the ground leads all day. 0.81 after 6 h. |
 | A round is skipped if all tiles together would be much better. | From 49,000 s on, the fleet's tiles looked sufficient, and 6 rounds ran in the last ten hours. | With a fixed duration, a round with every class is never skipped. | 332 rounds instead of 258, and a test accuracy of 0.879 instead of 0.869. |
+
+The small study under faults found a bug of this design. Rare classes widen a round's updates, so an epoch's planner used more bits than the
+job's own, which planned the amendments. `check` reported their hops as undercharged. Both now use the planner of the reported counts.
 
 ## Not built
 

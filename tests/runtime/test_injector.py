@@ -28,6 +28,7 @@ def test_disk_fault_applies_to_a_deleted_directory(tmp_path, kind):
     job.initial_ranges, job.dataset.spec.record_byte_count = [[(0, 4)]], 200
     job.build_fault_schedule = partial(FaultSchedule, job.faults)
     directory, path = RunDirectory(tmp_path), tmp_path / "history.jsonl"
+    job.list_camera_faults.return_value = []
     host = Host(job, mock.Mock(), ClusterTopology(1, 1, 1, 0), directory, path, mock.Mock())
     with contextlib.closing(HistoryWriter(path)) as history:
         injector = Injector(host, mock.MagicMock(), history)

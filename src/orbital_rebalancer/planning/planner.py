@@ -173,7 +173,9 @@ class Planner:
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        world, cost = self.world, self.strategy.get_current_option(state).demand.cost
+        # The reported classes set the width of the round's updates.
+        planner = self._build_capture_planner(snapshot, snapshot) if snapshot.captures else self
+        world, cost = self.world, planner.strategy.get_current_option(state).demand.cost
         if snapshot.repair_end_s is not None:
             draft = draft_repair(world, snapshot, targets, cost, snapshot.repair_end_s)
         else:
@@ -197,19 +199,26 @@ class Planner:
         """Decide on the expected tiles, and schedule the reported ones. See capture.py."""
         if poll := schedule_poll(self, imaging, snapshot):
             return poll
-        expected, profile = expect_captures(self, snapshot, snapshot.time_s), self.profile
-        assert snapshot.captures and expected.captures
-        if regions := profile.regions:
-            counts = expected.captures.label_counts
-            profile = replace(profile, regions=regions.replace_counts(counts))
-        labels = snapshot.captures.label_counts, self.class_names
-        planner = Planner(self.scenario, self.world, *labels, profile)
+        expected = expect_captures(self, snapshot, snapshot.time_s)
+        planner = self._build_capture_planner(snapshot, expected)
         state = planner.start_epoch(snapshot)
         if (search_s := state.decision.search_s) is not None:
             expiry_s = min(state.decision.expiry_s, find_review_time(imaging, search_s))
             state.decision = replace(state.decision, expiry_s=expiry_s)
         review_decision(planner, expected, state)
         return planner.execute_decision(replace(snapshot, planner_state=state.to_bytes()))
+
+    def _build_capture_planner(self, snapshot: PlannerInput, expected: PlannerInput) -> "Planner":
+        """Return the planner of a job whose initial tiles are the reported ones."""
+        assert snapshot.captures and expected.captures
+        profile = self.profile
+        if not snapshot.captures.label_counts.any():
+            return self
+        if regions := profile.regions:
+            counts = expected.captures.label_counts
+            profile = replace(profile, regions=regions.replace_counts(counts))
+        labels = snapshot.captures.label_counts, self.class_names
+        return Planner(self.scenario, self.world, *labels, profile)
 
     def start_epoch(self, snapshot: PlannerInput) -> PlannerState:
         """Return the state at snapshot. Raise InfeasibleError if no round can ever commit."""

@@ -1,6 +1,7 @@
 """Builds a job's searches, follows the leader's path, and states the demand of the policy."""
 
 from collections.abc import Sequence
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -108,24 +109,30 @@ class Strategy:
         self._algorithms = set(ground_recipes), set(orbit_recipes)
         self.stages = list_stages(scenario, layout)
         # Only the ground has all candidates, and an option_index names one algorithm for both.
-        self._options = {
-            (stage, is_in_orbit): [build_option(recipe, stage) for recipe in recipes.values()]
-            for stage in self.stages
-            for is_in_orbit, recipes in enumerate((ground_recipes, ground_recipes | orbit_recipes))
-        }
+        recipes = [*ground_recipes.values()], [*(ground_recipes | orbit_recipes).values()]
+
+        @cache  # A job with captures builds a Strategy for every epoch, which needs few options.
+        def list_options(stage: Stage, is_in_orbit: bool) -> list[TrainingOption]:
+            return [build_option(recipe, stage) for recipe in recipes[is_in_orbit]]
+
+        self._list_options, first_stage = list_options, self.stages[0]
+        list_options(Stage.WHOLE, False)  # This refuses a bad predictor.
         self._first_options = {
-            is_in_orbit: [build_option(option.recipe, stage, True) for option in options]
-            for (stage, is_in_orbit), options in self._options.items()
-            if stage is self.stages[0] and layout.preinstalled is not None
+            is_in_orbit: [
+                build_option(option.recipe, first_stage, True)
+                for option in list_options(first_stage, is_in_orbit)
+            ]
+            for is_in_orbit in (False, True)
+            if layout.preinstalled is not None
         }
 
     def get_option(self, action: Action, stage: Stage = Stage.WHOLE) -> TrainingOption:
-        return self._options[stage, action.is_in_orbit][action.option_index]
+        return self._list_options(stage, action.is_in_orbit)[action.option_index]
 
     def _get_search_options(self, state: PlannerState, is_in_orbit: bool) -> list[TrainingOption]:
         """Return the options of the present stage. Stage.HEAD has one round, so it is skipped."""
         stage = state.stage_progress.stage
-        return self._options[self.stages[1] if stage is Stage.HEAD else stage, is_in_orbit]
+        return self._list_options(self.stages[1] if stage is Stage.HEAD else stage, is_in_orbit)
 
     def omits_model(self, state: PlannerState) -> bool:
         """Return whether the next round is the one that starts from the preinstalled weights."""
