@@ -1,6 +1,7 @@
 """Messages that cross links, and the notifications that stand in for mission-time deadlines."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -36,16 +37,25 @@ class LinkMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=Fal
     time_s: float
 
 
+_decode_recipe = lru_cache(maxsize=1)(build_decoder(Recipe).decode)
+
+
 class RoundHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A round's arithmetic, and how its tensors are cut into messages."""
 
-    recipe: Recipe = Recipe()
+    encoded_recipe: bytes = encode(Recipe())
+    """Most rounds repeat it, so a satellite seldom decodes it."""
     stripe_bounds: tuple[int, ...] = ()
     chunks_per_piece: int = CHUNK_COUNT
     """Nominal chunks of the broadcast in one message."""
     sum_piece_count: int = 1
     nominal_ratio: float = 0.0
     """The charged size of a tensor over its real size."""
+
+    @property
+    def recipe(self) -> Recipe:
+        recipe: Recipe = _decode_recipe(self.encoded_recipe)
+        return recipe
 
 
 class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):

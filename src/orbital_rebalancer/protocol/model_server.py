@@ -12,6 +12,7 @@ from orbital_rebalancer.protocol.effects import Effects, Record
 from orbital_rebalancer.protocol.messages import RoundHeader
 from orbital_rebalancer.protocol.model_evidence import describe_broadcast, describe_encoding
 from orbital_rebalancer.records.arrays import CHUNK_COUNT
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Stepped
 from orbital_rebalancer.records.log import RoundOutcome, RoundSpec
 from orbital_rebalancer.records.recipe import Recipe
@@ -128,7 +129,9 @@ class ModelServer:
             for bits in (cost.broadcast_bits, cost.update_bits)
         )
         chunks_per_piece = math.ceil(CHUNK_COUNT / broadcast_piece_count)
-        return RoundHeader(recipe, schedule.stripe_bounds, chunks_per_piece, sum_piece_count, ratio)
+        return RoundHeader(
+            encode(recipe), schedule.stripe_bounds, chunks_per_piece, sum_piece_count, ratio
+        )
 
     def take_step(
         self, recipe: Recipe, update_sum: PackedUpdate, contributions: RecordArray

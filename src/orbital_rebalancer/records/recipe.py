@@ -41,7 +41,12 @@ _SIDE_SHARES = {Stage.SMALL_CROP: 0.5, Stage.LARGE_CROP: 0.75}
 
 
 class Recipe(
-    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
+    msgspec.Struct,
+    frozen=True,
+    kw_only=True,
+    omit_defaults=True,
+    forbid_unknown_fields=True,
+    cache_hash=True,
 ):
     """The defaults are FedAvgM without quantization. Stored recipes omit them: never change one.
 

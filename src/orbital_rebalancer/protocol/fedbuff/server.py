@@ -130,7 +130,9 @@ class FedBuffServer:
                 fleet_schedule
             )
         ratio = compute_nominal_ratio(self._config.model.layout, self._scenario)
-        header = replace(header, round=RoundHeader(schedule.get_recipe(), nominal_ratio=ratio))
+        header = replace(
+            header, round=RoundHeader(encode(schedule.get_recipe()), nominal_ratio=ratio)
+        )
         hops = list_hops(schedule.hops[schedule.hops["kind"] == HopKind.BROADCAST])
         for send in forward_plan(tag, header, parts, None, hops, 0):
             base_epoch, first_byte, stop_byte, update_epoch, _ = rows[send.target]
