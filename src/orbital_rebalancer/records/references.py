@@ -61,7 +61,7 @@ def build_references(tile_ids: IntArray, digests: Digests) -> RecordArray:
 
 def encode_reference(tile_id: int, pixels: ByteArray) -> bytes:
     """Return the stored bytes of build_references for one tile."""
-    digest = int(pixels @ get_digest_keys(len(pixels)))
+    digest = int(get_digest_keys(len(pixels)).dot(pixels.astype(np.uint32)))
     check = (tile_id + 1 + digest * _DIGEST_KEY) * _ID_KEY % 2**32
     return (digest | check << 32).to_bytes(REFERENCE_BYTES, "little")
 

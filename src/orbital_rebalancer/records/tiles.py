@@ -76,7 +76,7 @@ def write_checksum(record: ByteArray, tile_id: int) -> None:
     """Store the result of compute_checksums in one flat record."""
     words = record.view("<u8")
     id_key, word_keys = _get_keys(len(words))
-    words[-1] = ((tile_id + 1) * id_key.item() + int((words >> 29 ^ words) @ word_keys)) & _MASK
+    words[-1] = ((tile_id + 1) * id_key.item() + int(word_keys.dot(words >> 29 ^ words))) & _MASK
 
 
 def get_stored_checksums(records: ByteArray) -> RecordArray:

@@ -25,6 +25,7 @@ PLANE_CHUNK_LENGTH = 2**18
 
 _BIT_MASKS = [(1 << np.arange(count, dtype=np.uint8))[:, None] for count in range(8)]
 """By the number of bit planes, a column that holds each plane's bit."""
+_SHIFTS = [np.arange(count, dtype=np.uint64)[:, None] for count in range(8)]
 
 _stored_keys: NDArray[np.uint64] = np.empty(0, np.uint64)
 
@@ -86,8 +87,9 @@ def _list_bytes(planes: _Planes, max_count: int = 8) -> list[ByteArray]:
     byte_planes, bit_planes = planes
     rows = [byte_planes[index] for index in range(len(byte_planes))]
     if len(bit_planes) and len(rows) < max_count:
-        bits = np.unpackbits(bit_planes, 1, byte_planes.shape[1])
-        rows.append(np.einsum("p,pv->v", _BIT_MASKS[len(bits)][:, 0], bits))
+        words = np.unpackbits(bit_planes, 1).view(np.uint64)  # No bit leaves its byte below.
+        words <<= _SHIFTS[len(words)]
+        rows.append(np.add.reduce(words).view(np.uint8)[: byte_planes.shape[1]])
     return rows
 
 
