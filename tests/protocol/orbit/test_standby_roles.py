@@ -13,6 +13,7 @@ from orbit_support import (
     list_version_times_s,
     run_job,
     wrap_function,
+    write_contacts,
 )
 from protocol.orbit.test_failed_leaders import list_parcels, list_successions
 
@@ -158,4 +159,32 @@ def test_leader_that_returns_after_its_standby_has_failed_too_leads_again(job):
     assert list_successions(cluster) == [(0, "lease"), (0, "restart")]
     assert list_schedules(cluster, 0)[3].start_s < 90
     assert max(list_version_times_s(cluster)) > 120
+    assert get_violation_codes(cluster) == set()
+
+
+def test_contested_fork_without_a_round_abandons_no_other(job, monkeypatch):
+    """sat2 takes over with a station in view, but cannot train. sat0 has none until 40 s."""
+    planner = ScriptedPlanner(job.planner, standbys=(2,))
+
+    @wrap_function(monkeypatch, planner, "schedule_epoch")
+    def keep_idle(original, snapshot):
+        return build_idle_schedule(snapshot, 5) if snapshot.leader == 2 else original(snapshot)
+
+    faults = [build_fault("partition", (2, 4), 4, 9000), build_fault("crash", (5,), 4, 40)]
+    cluster = build_cluster(job, faults, planner)
+    while cluster.run_step():
+        pass
+    assert list_schedules(cluster, 2)[0].start_s < 20
+    assert cluster.leader.committed.round_count > 10
+    assert get_violation_codes(cluster) == set()
+
+
+def test_outranked_leader_resumes_when_the_ground_commits_its_fork(tmp_path):
+    """sat1 concedes at about 70 s, for 40 s. Its report has waited for the pass at 85 s."""
+    contacts = write_contacts(tmp_path, ["gs0,sat0,0,3,1e9", "gs0,sat1,85,9000,1e9"])
+    settings = {"planner.policy": "none", "training.horizon_s": 140}
+    faults = [build_fault("partition", (1,), 4, 50), build_fault("crash", (0,), 80, 9000)]
+    cluster = run_job(build_mesh_job(tmp_path, **contacts, **settings), faults, standbys=(1,))
+    starts_s = [item.start_s for item in list_schedules(cluster, 1)]
+    assert 85 < min(start_s for start_s in starts_s if start_s > 75) < 95
     assert get_violation_codes(cluster) == set()

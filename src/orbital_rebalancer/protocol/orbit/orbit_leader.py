@@ -98,7 +98,13 @@ class OrbitLeader:
         is_live = apply_notice(replica, notice)
         outbox.spending.note_answer()
         if is_live and replica.notice.expiry_s > replica.notice.time_s:
+            was_contested = bool(tenure.roles.succession)
             tenure.roles.release_roles(replica.notice.epoch, {item[0] for item in replica.tail})
+            has_won = was_contested and not tenure.roles.succession
+            if has_won and tenure.conceded_epoch is not None and not tenure.lease_return:
+                # Its rivals are abandoned now, and will never send the plans that it waits for.
+                account = yield from self._member.read_account(self._time_s)
+                tenure.conceded_epoch, tenure.due_s = account.epoch, self._time_s
             if notice.needs_reply and tenure.lease_return:
                 yield from outbox.answer_final_probe(tenure.lease_return)
             elif notice.needs_reply:

@@ -213,7 +213,8 @@ class LeaderOutbox:
             )
             is_due |= deadline_s - downlink.checkpoint_s >= 2 * CHECKPOINT_SHARE * deadline_s
         else:
-            is_due = is_heartbeat_due
+            # The first report of a contested fork abandons the others, which may be training.
+            is_due = is_heartbeat_due and not self._tenure.roles.succession
         is_due &= self._courier.time_s >= downlink.probation_end_s
         if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
             yield from self._send_report(schedule, plan_wh)
