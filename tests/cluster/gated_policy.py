@@ -36,10 +36,14 @@ class GatedPolicy(ShuttlePolicy):
         return super().compute_demand(msgspec.structs.replace(context, time_s=time_s))
 
 
-def schedule_gated_epoch(self, snapshot):
+def wait_for_gate(epoch):
     with contextlib.suppress(FileNotFoundError):
-        while snapshot.epoch >= int(Path(os.environ["GATE_FILE"]).read_text() or 0):
+        while epoch >= int(Path(os.environ["GATE_FILE"]).read_text() or 0):
             time.sleep(0.002)
+
+
+def schedule_gated_epoch(self, snapshot):
+    wait_for_gate(snapshot.epoch)
     return _schedule_epoch(self, snapshot)
 
 
