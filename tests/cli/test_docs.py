@@ -16,7 +16,8 @@ from orbital_rebalancer.cli.main import COMMANDS
 ROOT = Path(__file__).parents[2]
 DOCS_DIRECTORY = ROOT / "docs"
 SHELL_PAGES = (
-    "capture checker cli constellation experiments faults fedbuff models orbit study tutorial"
+    "capture checker cli constellation experiments faults fedbuff ground models orbit study "
+    "tutorial"
 )
 
 
