@@ -1,4 +1,4 @@
-# Open: under a leader in orbit, an extension restores no tile
+# Under a leader in orbit, an extension restored no tile
 
 **Found by** an independent test of several hosts, as a lead. A host was replaced under a lease, and the job ended at its horizon.
 After `resume` with three times the horizon, the same 913 tiles were missing, although the ground had an archive.
@@ -14,5 +14,7 @@ The old bug is the lesser one: the archive keeps the tiles, and they are restore
 **Rejected without a trial.** Ending a lease at every loss restarts the optimizer. Deferring a lease only for a short restoration could still miss the end of a
 pass, or last indefinitely beside a drained owner. The search would have to price the ground's rounds against the value of the tiles.
 
-**Tests.** `test_extension_restores_tiles` in `tests/known_issues/test_orbit_limits.py` is an expected failure.
-`tests/protocol/orbit/test_restoration_between_leases.py` fails with the reverted attempt.
+**Fix.** The epoch that grants a lease now carries the restoration, if all tiles fit into a tenth of the mission time so far. It happens once for each
+lease and trains nothing, so its cost is bounded even if it fails. No tile is restored during a lease, or under an energy budget before the target.
+
+**Tests.** `tests/protocol/orbit/test_restoration_between_leases.py` covers the fix, and fails with the reverted attempt.

@@ -87,3 +87,8 @@ leader until `cluster.restoration_timeout_s`. I ended that with `resume --finish
 
 In the simulator, 800 seeds from 4,000,000, 350 from 3,000,000 and 200 from 7,000,000 passed, with the meter compared with the debits after
 every event. The last 200 of the first range and 100 of the third ran on the final code.
+
+## The allowance was deleted
+
+No plan ever granted one. The repair that was built is an amendment, which is a logged plan, so the meter charges it like any other. A leader in orbit omits an amendment
+that its estimate of the budget does not cover. The allowance and its checks are in e44cc8d8.

@@ -51,3 +51,17 @@ That alone left `ocean` 1.25 times slower when a tenth of the links and processo
 slow links were harmless. But contacts open all the time, and a new slow one cut off its subtree before any report had named it: rounds had 447 samples on average,
 against 605. The planner now assumes that a crosslink which no report has seen is as slow as the slowest 1% of the others. Trees then avoid it for
 one round, or allow for it. Rounds had 558 samples, and the slowdown was 1.16. With fewer than 1% of slow links, nothing changes.
+
+## Slow links that hide themselves
+
+Slowing all uplinks by 1% stopped a job that the ground led, and slowing all links tenfold stopped one in orbit. There were four causes.
+
+| Cause | Fix |
+|---|---|
+| Only reports named rates, and no plan arrived. | A station measures its own hops. Its next passes are assumed to be as slow as its last. |
+| Unseen crosslinks were never assumed to be below a factor of 0.2. | That bound is now relative to the median measured factor. |
+| A round that was three times as long as usual was planned again at the nominal rates, for ever. | Short epochs measure for a third of that round, and then it runs. |
+| A report has room for six rates, and the omitted links looked fast. | The other links of a satellite with a full report count as unseen. |
+
+A sudden slowdown still costs the epoch in which it begins. A hop that is really late would shift its subtree's hops, their debits and the deadline, all of
+which are logged before the epoch starts. That was not built.
