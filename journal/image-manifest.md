@@ -58,6 +58,22 @@ memory of the loading process, without its two decoding workers. Training on the
 Time and memory grow about linearly. The first load peaks at 5.5 times the resized pixels, a little above the factor of 5
 that `_check_memory` assumes.
 
-Resized images that exceed memory are still refused. Supporting them needs a cache entry that is written in chunks, and
-percentiles and variances that are computed in chunks. Those would round differently, and change the results of existing
-scenarios, so they would need a separate path for manifests. That was not built.
+Decoding is what takes the time: in a profile of 100,000 rows, 83% of the samples were reading, decoding and resizing single images, mostly inside Pillow.
+That runs on every core, so it was left as it is.
+
+## Images that exceed memory
+
+They were first refused, on the guess that chunked statistics would round differently and change existing results. That guess was wrong. The
+variance is an exact integer sum, a band's percentile does not depend on the other bands, and scaling treats each pixel separately.
+
+So there is one path. Every array of all images comes from `allocate_array`, which maps a temporary file if five copies would not fit into memory, and every
+operation on it runs in chunks. The cache entry has the pixels after its record, since a MessagePack value ends at 4 GiB. The fingerprint is still
+the hash of the old encoding, because the job ids of older runs contain it. It was unchanged for the synthetic images, EuroSAT RGB and EuroSAT's 13 bands.
+
+In the test, 61 MB of resized images load under an emulated limit of 34 MB, and Python's allocations stay below that limit. No data set above a machine's real memory was loaded.
+An NPZ is still read whole, and the list of the images stays in memory.
+
+## An image that is listed twice
+
+Within one split it is accepted, with a notice. Refusing it would refuse real archives, in which open water or a black border gives
+equal pixels, and two satellites may well capture the same scene. Dropping the row would break the rule that each training row is one tile.

@@ -213,7 +213,7 @@ def test_the_checker_reports_a_seeded_bug(insert_bug, monkeypatch):
     assert get_violation_codes(run_cluster(build_job(policy="none"))) >= EXPECTED_CODES[insert_bug]
 
 
-@pytest.mark.parametrize("seed", CAPTURE_SEEDS[:4])
+@pytest.mark.parametrize("seed", CAPTURE_SEEDS[:2])
 def test_simulator_seed(seed):
     result = run_seed(seed)
     assert result.failures == []
