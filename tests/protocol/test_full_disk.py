@@ -31,7 +31,9 @@ def test_store_keeps_exactly_the_chunks_that_precede_the_fault(tmp_path, sync_s)
                 _gate=FaultGate([fault], 0, 1), _disk=disk, read_contacts=None
             )
             process.admit_effect = SatelliteProcess.admit_effect.__get__(process)
-            execute = SatelliteExecutor(None, store, process, 0, 1, False).execute_effect
+            execute = SatelliteExecutor(
+                SimpleNamespace(), store, process, 0, 1, False
+            ).execute_effect
             for time_s, bounds in chunks:
                 records = job.archive.render_records(*bounds)
                 execute(effects.StageTiles(1, bounds[0], records, time_s, 100))

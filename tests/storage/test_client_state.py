@@ -101,3 +101,16 @@ def test_full_disk_leaves_no_partial_record():
     satellite.save_value(1, 1)
     assert satellite.load_value(2) == 0
     assert not satellite.damaged_names
+
+
+def test_cached_state_equals_the_stored_one():
+    rng, disk, version = Random(0), Satellite().disk, 0
+    log = ClientStateLog(disk, caches_state=True)
+    for value in range(200):
+        version = max(version + rng.choice([1, 1, 1, 0, -1]), 0)  # Rounds repeat after a rewind.
+        cached, stored = log.load_state(version), ClientStateLog(disk).load_state(version)
+        assert cached.keys() == stored.keys()
+        assert all(np.array_equal(cached[name], stored[name]) for name in stored)
+        tensor = np.full(rng.choice([4, SMALL_BYTES // 8]), value)
+        log.save_state(version, {"variate": tensor})
+        tensor[:] = -1
