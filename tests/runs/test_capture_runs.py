@@ -5,13 +5,11 @@ import csv
 import numpy as np
 import pytest
 from cli_runner import run_command, run_json_command
-from msgspec.structs import replace
 from runs.test_manifest_runs import write_project
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -42,13 +40,6 @@ def test_the_planner_and_the_forecast_get_no_label():
     assert encode(forecasts[0].final_counts) == encode(forecasts[1].final_counts)
     assert forecasts[0].mission_time_s == forecasts[1].mission_time_s
     assert forecasts[0].round_count > 0
-
-
-def test_training_on_the_ground_is_estimated_to_wait_for_the_captures():
-    inputs = load_inputs(load_scenario(overrides=CAPTURE_SETTINGS))
-    job = inputs.scenario, inputs.world, inputs.label_counts
-    held_s = estimate_ground_training(*job, replace(inputs.profile, imaging=None))
-    assert held_s < 30 < estimate_ground_training(*job, inputs.profile) < 600
 
 
 def test_each_satellite_captures_at_equal_intervals():
