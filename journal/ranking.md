@@ -53,7 +53,7 @@ Real runs often need fewer rounds than predicted, and then meet the first pass.
 |---|---|
 | Renew the path in a roll-out as often as a run does | Seeds 101 and 102 gave 5,657 and 5,747 s, against 5,817 and 5,747 s and runs of 3,299 and 5,844 s. It cost up to 3.6 s of CPU time. `rings` and `sparse` changed by under 8%. |
 | Search the path for 1.3 or 1.7 times the progress | On eight seeds, 1.3 improved no forecast. 1.7 improved three to 2,515 to 3,467 s, and delayed four. As a second candidate it would gain about a fifth, for 3 s of CPU time. That was not built. |
-| Value the stock 0.7, 5 or 15 times instead of twice in the path search | The path's finish was within 2% in 14 of 16 cases of `rings` and `pairwise`. The contacts limit `rings`, not this constant. |
+| Value the stock 0.7, 5 or 15 times instead of twice in the path search | The path's finish was within 2% in 13 of 16 cases of `rings` and `pairwise`. The contacts limit `rings`, not this constant. |
 
 A forecast whose rounds outlast a ground pass remains unstable. In the fleet of `test_forecast_work_limit.py`, a round adds between 0.1% and 2% of the job, depending on which pairs
 pass the stations. The idle epochs after a skipped round start at 1 s, and use up the steps: 111 steps cover 19 rounds and 15% of the job. A stable figure needs a whole day of passes. A
