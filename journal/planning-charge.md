@@ -31,3 +31,7 @@ That is about 10 s once in a job of 2,000 s.
 
 The minimum of 1 s overcharges small solves. It keeps every result up to 17,000 cells as it was, and covers the uncharged scheduling of each epoch in part.
 Regions bound the solve, so even 100,000 satellites with 62 classes are charged only 23 s in orbit, far inside the 4-minute window.
+
+## Measured charges
+Under `"measured"`, the planner assumed that a coming solve takes no time, and so made the round wait for it. With 15,000 satellites and 62 classes, every round then took
+13 to 30 s instead of 2.3 s. It now assumes the calibrated time, and solves beside the rounds. In 20 epochs on a busy machine, the oldest plan of a transfer was 45 s old.

@@ -1,9 +1,9 @@
 """Predicts the time and energy of the rest of the job under one action, without scheduling it."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cache, cached_property, partial
 from itertools import pairwise
 from statistics import geometric_mean
 
@@ -117,7 +117,7 @@ class CostModel:
         counts = first_counts = self.snapshot.held_counts.astype(np.float64)
         if action.target_name == IDEAL:
             counts = first_counts = np.broadcast_to(self.max_floor_counts, counts.shape)
-        is_trainer = select_trainers(self.snapshot.held_counts, action.trainer_share)
+        is_trainer = self._select_trainers(action.trainer_share)
         radio_wh = self.budget.leaf_wh / (8 * self.scenario.training.model_bytes)
         radio_wh *= cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits
         leader_wh = server_s * self.world.energy.compute_w.mean() / HOUR_S + 1e-30
@@ -216,7 +216,7 @@ class CostModel:
         if action.target_name:
             limits = np.maximum(self.snapshot.held_counts, action.floor_count or math.inf)
             return np.asarray(np.minimum(self.fixed_targets[action.target_name], limits))
-        speeds = self._speeds * select_trainers(self.snapshot.held_counts, action.trainer_share)
+        speeds = self._speeds * self._select_trainers(action.trainer_share)
         shares = self.cohorts.compute_floor_shares(start_s, end_s, speeds)
         floor_counts = np.minimum(action.floor_count, self.max_floor_counts / action.trainer_share)
         return np.asarray(np.rint(shares[:, None] * floor_counts))
@@ -331,6 +331,10 @@ class CostModel:
         counts = np.searchsorted(path.starts_s, self.cohorts.bounds_s[1:])
         periods = zip(self._spare_wh, counts, strict=True)
         return [spare_wh[[*{*path.leaders[:count]}]].clip(0).sum() for spare_wh, count in periods]
+
+    @cached_property
+    def _select_trainers(self) -> Callable[[float], BoolArray]:
+        return cache(partial(select_trainers, self.snapshot.held_counts))
 
     @cached_property
     def _default_rate_bps(self) -> float:

@@ -34,7 +34,7 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
-from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
+from orbital_rebalancer.scenario.planning_charge import compute_planning_charge, estimate_cpu_time
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -152,11 +152,13 @@ class Strategy:
         return [self.get_option(state.decision.action, stage).demand.cost for stage in stages]
 
     def charge_planning(
-        self, is_in_orbit: bool, measured_s: float = 0.0, is_search: bool = False
+        self, is_in_orbit: bool, measured_s: float | None = None, is_search: bool = False
     ) -> float:
-        """Return the mission time of a solve or search that took measured_s of wall-clock time."""
+        """Return the mission time of a solve or search that took measured_s, or is still ahead."""
         charge = compute_planning_charge(self.scenario.planner, self.initial_counts.size)
-        planning_s = (charge.search_s if is_search else charge.solve_s) if charge else measured_s
+        search_s, solve_s = charge or estimate_cpu_time(self.initial_counts.size)
+        planning_s = search_s if is_search else solve_s
+        planning_s = planning_s if charge or measured_s is None else measured_s
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
     def charge_search(self, state: PlannerState, is_in_orbit: bool) -> float:
@@ -233,7 +235,7 @@ class Strategy:
             dict(self.baseline_targets),
             self.charge_planning(is_in_orbit),
             is_search_blocking(snapshot, state, is_in_orbit)
-            * self.charge_planning(False, 0.0, True),
+            * self.charge_planning(False, None, True),
             state.overrun,
         )
 

@@ -28,7 +28,11 @@ def compute_planning_charge(settings: PlannerSettings, cell_count: int) -> Plann
         return None
     if settings.planning_s != "auto":
         return PlanningCharge(settings.planning_s, settings.planning_s)
-    search_s = SEARCH_S_PER_ROOT_CELL * math.sqrt(cell_count)
+    return PlanningCharge(*(max(time_s, MIN_CHARGE_S) for time_s in estimate_cpu_time(cell_count)))
+
+
+def estimate_cpu_time(cell_count: int) -> PlanningCharge:
+    """Return the typical CPU seconds for cell_count = satellites x classes."""
     solve_s = SOLVE_S_PER_REGION_CELL * min(cell_count, MAX_REGION_CELL_COUNT)
     solve_s += SOLVE_S_PER_FLEET_CELL * cell_count
-    return PlanningCharge(max(search_s, MIN_CHARGE_S), max(solve_s, MIN_CHARGE_S))
+    return PlanningCharge(SEARCH_S_PER_ROOT_CELL * math.sqrt(cell_count), solve_s)
