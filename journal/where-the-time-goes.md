@@ -77,3 +77,6 @@ Training takes a third of the CPU time, but hardly delays anything. The earlier 
 
 1. What do prepared satellites and huge pages gain in the forks and exits on 32 cores?
 2. Do 10,476 Starlink satellites fit into 64 GiB and 20,000 descriptors, now that only the nearest ones train?
+3. After the launcher has shrunk from 440 to 180 MiB: does that run now finish, and how much memory does it need?
+4. 15,000 satellites that all move tiles need about 160 GiB, so only several machines can run them. On eight with 8 cores each, do the
+   rounds stay under 5 s, and how long does the job stop when one machine loses power?

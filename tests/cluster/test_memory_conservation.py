@@ -17,7 +17,7 @@ CONSERVING_SOURCE = """
 from orbital_rebalancer.protocol import local_round
 from orbital_rebalancer.runtime import host, model_workers
 host.MAX_UNTRIMMED_BYTES = local_round.MIN_RELEASED_PARAMETER_COUNT = 0
-model_workers.WORKER_MEMORY_BYTES = 0
+model_workers.MAX_WORKER_MEMORY_SHARE = 0
 """
 API_SOURCE = """
 import sys, numpy, orbital_rebalancer

@@ -111,3 +111,13 @@ def test_estimates_count_the_states_of_a_leading_satellite_and_its_standbys(monk
     )
     for estimate_bytes in (estimates.estimate_memory_bytes, estimates.estimate_disk_bytes):
         assert estimate_bytes(auto, workload) - estimate_bytes(ground, workload) >= 2 * 2**40
+
+
+def test_satellites_without_a_plan_need_less_memory_and_disk():
+    inputs = load_inputs(load_scenario())
+    count, round_count = inputs.world.satellite_count, 50
+    active, idle = (estimates.Workload(round_count, 0, (), idle) for idle in (0, count // 2))
+    memory_bytes = [estimates.estimate_memory_bytes(inputs, item) for item in (active, idle)]
+    disk_bytes = [estimates.estimate_disk_bytes(inputs, item) for item in (active, idle)]
+    assert 5 < (memory_bytes[0] - memory_bytes[1]) / (count // 2) / 2**20 < 9
+    assert disk_bytes[0] - disk_bytes[1] > round_count * (count // 2) * 1000

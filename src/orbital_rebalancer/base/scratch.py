@@ -24,7 +24,7 @@ _HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**26, 25
 _LIBC = ctypes.CDLL(None)
 _MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
 _MALLOPT = getattr(_LIBC, "mallopt", None)
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 _MADV_COLLAPSE = 25
 
 
@@ -65,6 +65,12 @@ def compact_heap() -> None:
             first += -first % HUGE_PAGE_BYTES
             for address in range(first, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES):
                 _LIBC.madvise(ctypes.c_void_p(address), HUGE_PAGE_BYTES, _MADV_COLLAPSE)
+
+
+def use_one_heap() -> None:
+    """glibc never trims a finished thread's heap, whose page tables every fork would copy."""
+    if _MALLOPT is not None:
+        _MALLOPT(_M_ARENA_MAX, 1)
 
 
 def retain_heap() -> None:

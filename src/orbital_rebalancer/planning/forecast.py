@@ -14,6 +14,7 @@ from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.rollout import MAX_STEP_COUNT, Rollout
+from orbital_rebalancer.planning.scheduling.large_fleets import LARGE_FLEET_SIZE
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.selection import Candidate, select_first_decision
 from orbital_rebalancer.planning.spending import EnergyBudgetError
@@ -31,6 +32,8 @@ MIN_INTERVAL_RATIO = 1.35
 """A run takes other decisions than its forecast once it sees accuracies."""
 MAX_UNSAVED_SHARE = 0.2
 """Returns are diminishing if ideal data would save less than this share of the time."""
+IDLE_DECAY_PER_ORBIT = 4.0
+"""Half of an orbit brings most satellites near the leader once."""
 NO_ROUND_ADVICE = (
     "No round is predicted before then: verify that a satellite can reach the ground and has "
     "energy above energy.reserve_wh"
@@ -77,6 +80,8 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     limit: str
     """What keeps the run from finishing sooner by moving more. docs/planning.md lists them."""
     time_use: TimeUse
+    idle_satellite_count: int = 0
+    """Of a large fleet, the satellites that get no plan in the whole run."""
 
 
 def forecast_run(
@@ -167,7 +172,19 @@ def forecast_candidate(
         final_counts=final.held_counts,
         limit=_name_limit(planner, final, rollout.decision, time_use),
         time_use=time_use,
+        idle_satellite_count=_count_idle_satellites(rollout, end_s),
     )
+
+
+def _count_idle_satellites(rollout: Rollout, end_s: float) -> int:
+    """Return 0 for a small fleet, whose sampled epochs miss many of those that get a plan."""
+    world = rollout.planner.world
+    if (count := world.satellite_count) <= LARGE_FLEET_SIZE or not rollout.steps:
+        return 0
+    targets = np.concatenate([step.schedule.hops["target"] for step in rollout.steps])
+    orbit_count = max(end_s - rollout.end_s, 0) / float(np.median(world.energy.period_s))
+    share = math.exp(-IDLE_DECAY_PER_ORBIT * orbit_count)
+    return round(share * (count - len(np.unique(targets[targets < count]))))
 
 
 def _split_time(rollout: Rollout, end_s: float, is_delivered: bool) -> TimeUse:

@@ -30,6 +30,8 @@ from orbital_rebalancer.training.server_state import initialize_state
 
 BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
+IDLE_SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 3 * 2**20, "in-process": 2**16}
+"""Of a satellite that gets no plan. Both include 1.2 MiB of the kernel's for a process."""
 IN_PROCESS_MEMORY_BYTES = 100 * 2**20
 """For the planners of the engine and of the forecast (journal/in-process-engine.md)."""
 IN_PROCESS_WORKER_COUNT = 2
@@ -81,6 +83,7 @@ class Workload(NamedTuple):
     moved_tile_count: float
     algorithms: tuple[str, ...] = ()
     """Empty for all candidates."""
+    idle_satellite_count: int = 0
 
 
 def bound_workload(inputs: Inputs) -> Workload:
@@ -116,9 +119,9 @@ def forecast_workload(inputs: Inputs) -> Workload:
             round_count = min(round_count, bound_workload(inputs).round_count)
         if profile.unreachable_reason:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)
-        return Workload(
-            round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count, forecast.algorithms
-        )
+        moved_count = MOVED_TILE_MARGIN * forecast.moved_tile_count
+        idle_count = 0 if profile.unreachable_reason else forecast.idle_satellite_count
+        return Workload(round_count, moved_count, forecast.algorithms, idle_count)
 
     return call_in_worker(compute_workload)
 
@@ -129,7 +132,8 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     tile_byte_count = MAX_CAPTURE_OVERHEAD_BYTES + record_byte_count
     tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
     model_byte_count = 4 * inputs.trainer.parameter_count
-    round_byte_count = inputs.world.satellite_count * RECORD_BYTES_PER_SATELLITE_ROUND
+    active_count = inputs.world.satellite_count - workload.idle_satellite_count
+    round_byte_count = active_count * RECORD_BYTES_PER_SATELLITE_ROUND
     recipes = _list_used_recipes(inputs, workload)
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
@@ -145,14 +149,14 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
 def estimate_memory_bytes(
     inputs: Inputs, workload: Workload, host_count: int = 1, engine: Engine = "processes"
 ) -> int:
-    """Return the peak of the summed PSS of the run's processes."""
+    """Return the peak memory of the run's processes."""
+    active_count = inputs.world.satellite_count - workload.idle_satellite_count
     initial_bytes = max(
-        _estimate_recipe_memory_bytes(inputs, recipe, host_count, engine)
+        _estimate_recipe_memory_bytes(inputs, recipe, host_count, engine, active_count)
         for recipe in _list_used_recipes(inputs, workload)
     )
-    return initial_bytes + _estimate_growth_bytes(
-        inputs.world.satellite_count, workload.round_count, engine
-    )
+    initial_bytes += workload.idle_satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine]
+    return initial_bytes + _estimate_growth_bytes(active_count, workload.round_count, engine)
 
 
 def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Engine) -> int:
@@ -169,7 +173,7 @@ def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
 
 
 def _estimate_recipe_memory_bytes(
-    inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine
+    inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine, active_count: int
 ) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
@@ -197,7 +201,7 @@ def _estimate_recipe_memory_bytes(
         training_bytes = (
             TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count
         )
-    return shared_bytes + satellite_count * (SATELLITE_MEMORY_BYTES[engine] + training_bytes)
+    return shared_bytes + active_count * (SATELLITE_MEMORY_BYTES[engine] + training_bytes)
 
 
 def _count_replicas(inputs: Inputs) -> int:

@@ -49,6 +49,7 @@ class ForecastSummary(msgspec.Struct, frozen=True):
     moved_tile_count: int
     algorithms: tuple[str, ...]
     time_use: dict[str, float]
+    idle_satellite_count: int = 0
 
 
 def load_forecast(
@@ -75,6 +76,7 @@ def load_forecast(
             forecast.moved_tile_count,
             tuple(phase.algorithm for phase in forecast.phases),
             forecast.time_use._asdict(),
+            forecast.idle_satellite_count,
         )
 
     job = scenario, world, label_counts, class_names, profile

@@ -55,7 +55,10 @@ def lock_directory(directory: RunDirectory) -> Iterator[None]:
             except BlockingIOError:
                 time.sleep(0.05)
         else:
-            raise InputError(f"{directory.root} is in use by a running launcher or `check`.")
+            raise InputError(
+                f"{directory.root} is in use by a running launcher or `check`. Hosts that share a "
+                "file system each need their own --output."
+            )
         try:
             yield
         except (FileNotFoundError, RuntimeError) as error:

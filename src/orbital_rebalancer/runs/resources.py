@@ -15,7 +15,7 @@ from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.estimates import (
     BASE_DISK_BYTES,
     BASE_MEMORY_BYTES,
-    SATELLITE_MEMORY_BYTES,
+    IDLE_SATELLITE_MEMORY_BYTES,
     Workload,
     bound_workload,
     estimate_disk_bytes,
@@ -101,7 +101,9 @@ def require_host_resources(
         return BASE_DISK_BYTES + disk_bytes // host_count
 
     # A run that is far too large is refused without the time of a forecast.
-    min_memory_bytes = inputs.world.satellite_count * SATELLITE_MEMORY_BYTES[engine] // host_count
+    min_memory_bytes = (
+        inputs.world.satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine] // host_count
+    )
     require_resources(Resources(min_memory_bytes, estimate_disk_share(Workload(0, 0))), available)
     if describe_shortfall(estimate_share(bound_workload(inputs)), available):
         with contextlib.suppress(InfeasibleError):  # The run reports it, with a summary.
@@ -118,7 +120,9 @@ def prepare_run(
     constellation = scenario.constellation
     if not (constellation.elements or constellation.contacts):  # Refuse before computing orbits.
         satellite_count = constellation.planes * constellation.satellites_per_plane
-        require_resources(Resources(satellite_count * SATELLITE_MEMORY_BYTES[engine], 0), available)
+        require_resources(
+            Resources(satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine], 0), available
+        )
     inputs = load_inputs(scenario)
     require_host_resources(inputs, output_directory or Path.cwd(), 1, engine)
     # A bad policy or predictor is refused before the output directory is created.

@@ -49,6 +49,8 @@ _Fork = Callable[[int, Main, Callable[[], None]], None]
 _control: socket.socket | None = None
 """In a child, the socket to its launcher."""
 _MIN_FORKS_PER_FORKER = 12
+_MAX_FORK_CORE_COUNT = 8
+"""Forks and exits lock the mappings that siblings share. More cores would only spin."""
 _PR_SET_CHILD_SUBREAPER = 36
 _LIBC = ctypes.CDLL(None)
 _PRCTL = _LIBC.prctl
@@ -153,6 +155,16 @@ class Child:
         if self.exit_code is None:
             self.exit_code = _wait_for_exit(self.process_id)
         self.control.close()
+
+
+def signal_exits(children: Iterable[Child]) -> None:
+    """Send SIGKILL to all children at once. Child.kill then reaps each."""
+    cores = sorted(os.sched_getaffinity(0))[-_MAX_FORK_CORE_COUNT:]
+    for child in children:
+        if child.exit_code is None:
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(child.process_id, cores)
+        child.send_signal(signal.SIGKILL)
 
 
 def enter_batch_scheduling() -> None:
@@ -289,11 +301,12 @@ def _fork_share(entries: dict[int, Entry], controls: list[socket.socket], fork: 
 
 def _run_forkers(count: int, fork_share: Callable[[range], None]) -> None:
     """Divide count entries among short-lived processes, and adopt their children."""
-    forker_count = min(max(get_core_count(), math.isqrt(count)), count // _MIN_FORKS_PER_FORKER)
+    core_count = min(get_core_count(), _MAX_FORK_CORE_COUNT)
+    forker_count = min(math.isqrt(count), count // _MIN_FORKS_PER_FORKER)
     launcher_id, forker_ids = os.getpid(), list[int]()
     _PRCTL(_PR_SET_CHILD_SUBREAPER, 1)
     for first in range(forker_count):
-        if len(forker_ids) >= get_core_count():  # more would starve the leader's first plan
+        if len(forker_ids) >= core_count:
             _wait_for_forker(forker_ids.pop(0))
         if (process_id := os.fork()) == 0:
             try:

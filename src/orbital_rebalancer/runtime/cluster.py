@@ -20,7 +20,7 @@ from orbital_rebalancer.base.errors import (
     LimitsChangedError,
     ViolationError,
 )
-from orbital_rebalancer.base.scratch import reserve_huge_heap
+from orbital_rebalancer.base.scratch import reserve_huge_heap, use_one_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
 from orbital_rebalancer.execution.job import Job
@@ -200,6 +200,7 @@ def run_host(
 
     Must be called in the main thread of a process that has no other threads.
     """
+    use_one_heap()
     directory.history.mkdir(exist_ok=True)
     truncate_at_holes(directory.history)
     history_path = choose_history_path(directory.history, topology.host_index)

@@ -36,7 +36,7 @@ from orbital_rebalancer.training.trainer import Trainer
 WORKER_BYTES_PER_PARAMETER = 48
 """The model, its gradient, the broadcast and the update while it is encoded."""
 WORKER_MEMORY_BYTES = 6 * 2**30
-MAX_WORKER_MEMORY_SHARE = 0.25
+MIN_WORKER_MEMORY_SHARE, MAX_WORKER_MEMORY_SHARE = 0.125, 0.25
 """Of all workers together, and of the memory that the machine or its cgroup allows."""
 MAX_INLINE_PARAMETER_COUNT = 2**17
 """A smaller NumPy model trains in its satellite's process, within a time slice."""
@@ -107,7 +107,8 @@ def count_model_workers(model: Model) -> int:
     if model.layout.size <= MAX_INLINE_PARAMETER_COUNT and isinstance(model, Network):
         return 0
     limit_bytes = min(limit.total_count for limit in list_memory_limits())
-    budget_bytes = min(WORKER_MEMORY_BYTES, int(MAX_WORKER_MEMORY_SHARE * limit_bytes))
+    budget_bytes = max(WORKER_MEMORY_BYTES, int(MIN_WORKER_MEMORY_SHARE * limit_bytes))
+    budget_bytes = min(budget_bytes, int(MAX_WORKER_MEMORY_SHARE * limit_bytes))
     affordable_count = budget_bytes // (WORKER_BYTES_PER_PARAMETER * model.layout.size)
     return max(min(get_core_count(), affordable_count), 1)
 

@@ -107,8 +107,12 @@ class SatelliteNode:
             print(message, file=sys.stderr, flush=True)
 
     def read_contacts(self, first_index: int) -> RecordArray:
+        """The rows are mapped, since a satellite keeps few of a large fleet's 400,000."""
         path = self._host.directory.contacts
-        return np.fromfile(path, CONTACT, offset=first_index * CONTACT.itemsize)
+        if (row_count := path.stat().st_size // CONTACT.itemsize - first_index) <= 0:
+            return np.empty(0, CONTACT)
+        rows = np.memmap(path, CONTACT, "r", first_index * CONTACT.itemsize, row_count)
+        return np.asarray(rows)
 
     def get_gate(self) -> FaultGate:
         return self._gate or _OPEN_GATE

@@ -19,7 +19,13 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.children import Child, Main, PreparedMain, fork_children
+from orbital_rebalancer.runtime.children import (
+    Child,
+    Main,
+    PreparedMain,
+    fork_children,
+    signal_exits,
+)
 from orbital_rebalancer.runtime.control import (
     CHILD_DECODER,
     CHILD_MESSAGE_BYTES,
@@ -86,9 +92,6 @@ class Supervisor:
         self._failures: dict[int, list[ProcessFailure]] = {}
         """Per endpoint. The list is obsolete once progress has reset SharedCounters.failures."""
         self._start_epochs: dict[int, int] = {}
-        self._lends_listeners = not can_keep_listeners(
-            len(host.satellites), len(host.deployment.hosts)
-        )
         self._lent_addresses: dict[int, list[Address]] = {}
         """Of the listeners that only their satellite's process has open."""
         self.epoch = 0
@@ -135,7 +138,8 @@ class Supervisor:
             self._start_batch(endpoints[first : first + MAX_FORK_BATCH_SIZE], is_fresh)
 
     def _start_batch(self, endpoints: Sequence[int], is_fresh: bool) -> None:
-        listeners = self._host.topology.listeners
+        listeners, host_count = self._host.topology.listeners, len(self._host.deployment.hosts)
+        keeps_listeners = can_keep_listeners(len(self._host.satellites), host_count)
         entries = [
             (self._build_main(node, is_fresh), [listener.socket for listener in listeners[node]])
             for node in endpoints
@@ -145,7 +149,7 @@ class Supervisor:
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint], self._start_epochs[endpoint] = child, self.epoch
             self._loop.add_reader(child.control, self._read_control, endpoint, child)
-            if self._lends_listeners and endpoint < self._satellite_count:
+            if endpoint < self._satellite_count and not keeps_listeners:
                 self._lent_addresses[endpoint] = _close_listeners(listeners[endpoint])
 
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
@@ -168,8 +172,7 @@ class Supervisor:
         """End every satellite and coordinator."""
         self._loop.remove_signal_handler(signal.SIGCHLD)
         self._lent_addresses.clear()
-        for child in self.children.values():
-            child.send_signal(signal.SIGKILL)
+        signal_exits(self.children.values())
         for endpoint in list(self.children):
             self.kill_child(endpoint)
 
