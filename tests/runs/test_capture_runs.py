@@ -42,6 +42,15 @@ def test_the_planner_and_the_forecast_get_no_label():
     assert forecasts[0].round_count > 0
 
 
+def test_a_forecast_starts_with_tiles_if_the_fleet_has_more_satellites_than_it_needs_tiles():
+    settings = {"constellation.planes": 12, "constellation.satellites_per_plane": 12}
+    job = load_inputs(load_scenario(overrides=CAPTURE_SETTINGS | settings))
+    planner = Planner(job.scenario, job.world, job.label_counts, job.class_names, job.profile)
+    snapshot = planner.build_initial_snapshot()
+    assert (snapshot.held_counts.sum(axis=1) == 1).all()
+    assert snapshot.held_counts.any(axis=0).all()
+
+
 def test_each_satellite_captures_at_equal_intervals():
     captures = load_inputs(load_scenario(overrides=CAPTURE_SETTINGS)).dataset.captures
     times_s, counts = np.unique(captures.times_s, return_counts=True)

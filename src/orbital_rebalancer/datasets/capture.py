@@ -1,5 +1,6 @@
 """When each tile is captured, and the part of that which a planner may know."""
 
+from bisect import bisect_left
 from collections.abc import Sequence
 
 import msgspec
@@ -13,6 +14,7 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_KNOT_COUNT = 49
+TIME_STEP_COUNT = 2**20
 _RANDOM_PURPOSE = int.from_bytes(b"capture")
 
 
@@ -35,7 +37,12 @@ class ImagingPlan(msgspec.Struct, frozen=True):
 
     def find_due_time(self, total_count: float) -> float:
         """Return when the fleet has taken total_count images, or end_s if it takes fewer."""
-        return float(np.interp(total_count, list(map(sum, self.counts)), self.times_s))
+
+        def is_due(step: int) -> bool:
+            return bool(self.count_due_captures(step * step_s).sum() >= total_count)
+
+        step_s = self.end_s / TIME_STEP_COUNT
+        return step_s * bisect_left(range(TIME_STEP_COUNT), True, key=is_due)
 
 
 def list_satellites(label_counts: IntArray) -> IntArray:
