@@ -32,7 +32,9 @@ class TileSet:
         """A bound is inserted where its index has this parity: even is outside the set."""
         bounds = self._bounds
         for first, stop in ranges:
-            if first < stop:
+            if first < stop and not parity and (not bounds or bounds[-1] < first):
+                bounds += first, stop
+            elif first < stop:
                 low, high = bisect_left(bounds, first), bisect_right(bounds, stop)
                 inserted = [first] if low & 1 == parity else []
                 if high & 1 == parity:
