@@ -1,6 +1,7 @@
-"""A mapping for a few entries per round, which a dict would hold in five times the memory."""
+"""Mappings that hold their values encoded, in a fifth of the memory of Python objects."""
 
 import struct
+from collections.abc import Iterable, Iterator, MutableMapping
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -13,8 +14,35 @@ _LOCATION = struct.Struct("<II")
 _ROW_BYTES = _KEY_BYTES + _LOCATION.size
 
 
+class PackedDict(MutableMapping[int, _Value]):
+    """For large values. Each lookup returns a new copy."""
+
+    def __init__(self, value_type: Any, items: Iterable[tuple[int, _Value]] = ()) -> None:
+        self._decode, self._values = msgspec.json.Decoder(value_type).decode, dict[int, bytes]()
+        self.update(items)
+
+    def __getitem__(self, key: int) -> _Value:
+        value: _Value = self._decode(self._values[key])
+        return value
+
+    def __setitem__(self, key: int, value: _Value) -> None:
+        self._values[key] = msgspec.json.encode(value)
+
+    def __delitem__(self, key: int) -> None:
+        del self._values[key]
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._values
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._values)
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+
 class PackedMap(Generic[_Value]):
-    """Holds a hash of each key and its value as MessagePack, so it cannot list keys."""
+    """For many small values. It holds only a hash of each key, so it cannot list them."""
 
     def __init__(self, value_type: Any) -> None:
         self._value_type, self._values = value_type, bytearray()

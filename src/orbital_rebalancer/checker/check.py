@@ -91,7 +91,7 @@ def check_history(
             has_references=has_tile_references(log.genesis),
         )
     replay = Replay(scenario, world, contacts, log, ownership, history, spool, 1, findings)
-    replay.check_all(terms, inventory, [])
+    replay.check_all(terms, inventory, {})
     return findings.build_result(history.event_count)
 
 

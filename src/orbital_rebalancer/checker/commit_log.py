@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.base.spool import Spool
 from orbital_rebalancer.checker.chain import (
     TIME_TOLERANCE_S,
@@ -100,7 +102,7 @@ class LogReplay:
         self.refusals: list[tuple[int, int, int, int]] = []
         """(epoch, attempt, satellite, admission) of the inventories and of every commit."""
         self.last_plan: Plan | None = None
-        self.final_stores: dict[int, Ranges] | None = None
+        self.final_stores: PackedDict[Ranges] | None = None
         """By satellite, the intact tiles in the Inventories entries after last_plan, if any."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
@@ -271,11 +273,13 @@ class LogReplay:
         self.facts[len(self.entry_terms)] = fact
         if isinstance(fact, Inventories):
             self.refusals += fact.refusals
-            stores = self.final_stores = self.final_stores or {}
+            stores = self.final_stores = self.final_stores or PackedDict(Ranges)
             for host in fact.hosts:
-                stores |= {satellite: [] for satellite in host.satellites}
-                for satellite, first, stop in host.intact.tolist():
-                    stores.setdefault(satellite, []).append((first, stop))
+                stores.update((satellite, []) for satellite in host.satellites)
+                bounds = np.flatnonzero(np.diff(host.intact["satellite"], prepend=-1, append=-1))
+                for rows in (host.intact[first:stop] for first, stop in pairwise(bounds)):
+                    satellite = int(rows["satellite"][0])
+                    stores[satellite] = stores.get(satellite, []) + rows[["first", "stop"]].tolist()
         self.entry_epochs.append(self.head.open_epoch or len(self.epochs) + 1)
         self.entry_terms.append(term)
 

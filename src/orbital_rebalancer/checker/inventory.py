@@ -1,7 +1,7 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, MutableMapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain
 
@@ -9,6 +9,7 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DamageEvidence, DirectoryFiles, Piece, verify_store
@@ -22,7 +23,7 @@ from orbital_rebalancer.records.store import get_segment_name, list_segments
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.records.upgrade import require_known_version
 
-Stores = dict[int, list[Piece]]
+Stores = MutableMapping[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
 
 BYTES_PER_WORKER = 2**26
@@ -41,13 +42,14 @@ class Inventory(msgspec.Struct, frozen=True):
     plan_key: tuple[int, int] | None = None
     """The get_plan_key of the log's last plan. The next plan voids the inventory."""
 
-    def list_recoveries(self) -> list[Recovered]:
+    def list_recoveries(self) -> PackedDict[Recovered]:
         """Return what each store would have recorded on a restart at the end of the run."""
-        return [
+        recoveries = (
             Recovered(satellite, [piece[:2] for piece in self.stores[satellite]], *item[:2])
             for satellite, item in self.evidence.items()
             if satellite in self.stores
-        ]
+        )
+        return PackedDict(Recovered, ((item.satellite, item) for item in recoveries))
 
     def merge_inventory(self, other: "Inventory") -> None:
         """Add the stores of other, which replace those of the same satellites."""
@@ -102,7 +104,7 @@ def start_verification(
     ) as batches:
 
         def await_inventory() -> Inventory:
-            inventory = Inventory(FORMAT_VERSION, {})
+            inventory = Inventory(FORMAT_VERSION, PackedDict(list[Piece]))
             for satellite, result in zip(satellites, chain.from_iterable(batches), strict=True):
                 inventory.stores[satellite], inventory.evidence[satellite] = result
             return inventory
@@ -123,7 +125,8 @@ def write_inventory(
     with start_verification(
         directory, satellites, initial_counts, record_byte_count, has_references, None
     ) as await_inventory:
-        inventory = msgspec.structs.replace(await_inventory(), plan_key=get_plan_key(last_plan))
+        inventory, plan_key = await_inventory(), get_plan_key(last_plan)
+    inventory = msgspec.structs.replace(inventory, stores=dict(inventory.stores), plan_key=plan_key)
     with replace_file(directory.get_inventory_path(host_index)) as temporary_path:
         temporary_path.write_bytes(msgspec.json.encode(inventory))
 
@@ -150,7 +153,7 @@ def read_host_inventories(directory: RunDirectory, last_plan: Plan | None) -> di
 
 def read_inventories(directory: RunDirectory, last_plan: Plan | None) -> Inventory:
     """Merge the results of read_host_inventories."""
-    merged = Inventory(FORMAT_VERSION, {})
+    merged = Inventory(FORMAT_VERSION, PackedDict(list[Piece]))
     for inventory in read_host_inventories(directory, last_plan).values():
         merged.merge_inventory(inventory)
     return merged

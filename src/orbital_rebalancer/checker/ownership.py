@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.checker.chain import EpochTree
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
@@ -40,13 +42,18 @@ class Handoff(NamedTuple):
     stop: int
 
 
-def list_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
+def list_initial_ranges(initial_counts: IntArray) -> PackedDict[Ranges]:
     """Return each satellite's tiles at mission time 0, class by class."""
     stops = initial_counts.T.cumsum().reshape(initial_counts.T.shape).T
-    return [
-        [(first, stop) for first, stop in zip(*row, strict=True) if first < stop]
-        for row in zip((stops - initial_counts).tolist(), stops.tolist(), strict=True)
-    ]
+    rows = (
+        [
+            (first, stop)
+            for first, stop in zip(firsts.tolist(), ends.tolist(), strict=True)
+            if first < stop
+        ]
+        for firsts, ends in zip(stops - initial_counts, stops, strict=True)
+    )
+    return PackedDict(Ranges, enumerate(rows))
 
 
 class OwnedTiles:
@@ -99,7 +106,9 @@ class Ownership:
     def __init__(self, log: LogReplay, findings: Findings) -> None:
         self.initial_ranges = list_initial_ranges(log.genesis.initial_counts)
         self.tree = EpochTree(log.epochs)
-        self.tiles = [OwnedTiles(ranges, self.tree) for ranges in (*self.initial_ranges, [])]
+        self.tiles = [
+            OwnedTiles(ranges, self.tree) for ranges in chain(self.initial_ranges.values(), [[]])
+        ]
         """Of each satellite, and then of the ground."""
         self.handoffs: list[Handoff] = []
         self._log = log

@@ -5,7 +5,8 @@ a satellite through the run belongs in _check_satellites. Any other belongs in _
 not hold an array of all satellites and all epochs.
 """
 
-from collections.abc import Iterator, Sequence
+from collections import ChainMap
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -142,7 +143,7 @@ class Replay:
         self._deliveries = concatenate_rows(deliveries, DELIVERY)
 
     def check_all(
-        self, terms: Sequence[Term], verified: Inventory, inventories: list[Recovered]
+        self, terms: Sequence[Term], verified: Inventory, inventories: Mapping[int, Recovered]
     ) -> DebitSummary:
         """Check the satellites in workers, and meanwhile what concerns several nodes.
 
@@ -152,14 +153,12 @@ class Replay:
         max_worker_count, summaries = self._max_worker_count, []
         budget = BudgetCheck(self._world, log, history, findings)
         batches = split_satellites(range(log.satellite_count), max_worker_count)
-        check_batch = partial(
-            self._check_satellites, verified, {item.satellite: item for item in inventories}
-        )
+        check_batch = partial(self._check_satellites, verified, inventories)
         ground = GroundCheck(self._scenario, log, self._ownership, history, findings)
         self._trained_epochs |= ground.trained_epochs
         with start_map(check_batch, batches, max_worker_count) as results:
             ground.check_rounds()
-            stores = verified.stores | {log.satellite_count: ground.verify_files()}
+            stores = ChainMap({log.satellite_count: ground.verify_files()}, verified.stores)
             self._check_log(terms)
             budget.check_charges()
             for batch_findings, summary in results:
@@ -226,7 +225,7 @@ class Replay:
         return Activity(*(table.select_key(node) for table in self._activities))
 
     def _check_satellites(
-        self, verified: Inventory, inventories: dict[int, Recovered], satellites: range
+        self, verified: Inventory, inventories: Mapping[int, Recovered], satellites: range
     ) -> tuple[Findings, DebitSummary]:
         """Check the battery, the tile events and the final store of each of satellites."""
         history, has_faults, findings = self._history, self._scenario.faults.has_faults, Findings()
@@ -269,7 +268,7 @@ class Replay:
 
     def _count_uninventoried_tiles(self, satellite: int, findings: Findings) -> None:
         """Count a store that only the log describes, or nothing."""
-        logged = (self._log.final_stores or {}).get(satellite)
+        logged = self._log.final_stores.get(satellite) if self._log.final_stores else None
         missing = self._ownership.list_missing_tiles(satellite, logged)
         findings.counts["missing_tile_count"] += count_tiles(missing)
         if logged is None:

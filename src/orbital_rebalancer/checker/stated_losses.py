@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.ownership import Ownership
@@ -12,7 +13,10 @@ from orbital_rebalancer.records.history import Recovered
 
 
 def _check_logged_stores(
-    logged: dict[int, Ranges], found: dict[int, Ranges], names: Sequence[str], findings: Findings
+    logged: Mapping[int, Ranges],
+    found: Mapping[int, Ranges],
+    names: Sequence[str],
+    findings: Findings,
 ) -> None:
     for satellite in sorted(logged.keys() & found.keys()):
         if TileSet(logged[satellite]).list_ranges() != TileSet(found[satellite]).list_ranges():
@@ -24,7 +28,7 @@ def check_stated_losses(
     summary: Mapping[str, object],
     log: LogReplay,
     ownership: Ownership,
-    inventories: list[Recovered],
+    inventories: Mapping[int, Recovered],
     local_satellites: range,
     findings: Findings,
 ) -> None:
@@ -35,7 +39,7 @@ def check_stated_losses(
     expected: dict[str, object] = {
         "silent_satellites": [names[key] for key in satellites if commit and commit.silent[key]]
     }
-    found = {inventory.satellite: inventory.ranges for inventory in inventories}
+    found = PackedDict[Ranges](Ranges, ((key, item.ranges) for key, item in inventories.items()))
     intact = found if log.final_stores is None else log.final_stores
     if log.final_stores is not None:
         _check_logged_stores(log.final_stores, found, names, findings)
@@ -45,7 +49,7 @@ def check_stated_losses(
         findings.add_violation("summary-mismatch", "the log lacks the inventories of summary.json")
     # In format 7, a launch deleted the inventory of its host.
     if log.final_stores is not None or intact.keys() >= set(local_satellites):
-        present = dict(intact)
+        present = PackedDict[Ranges](Ranges, intact.items())
         if log.final_stores is None and commit:  # Format 7 trusted every last report.
             for node in (node for node in satellites if not commit.silent[node]):
                 present.setdefault(node, ownership.owned[node].list_ranges())

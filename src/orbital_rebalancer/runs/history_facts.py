@@ -24,7 +24,7 @@ def collect_inventories(
         collector.add_events(path.stem, find_events(path, EVENT_TYPES)[0])
     collector.add_lost_starts()
     for host_index, inventory in read_host_inventories(directory, last_plan).items():
-        collector.add_events("", inventory.list_recoveries())
+        collector.add_events("", inventory.list_recoveries().values())
         rows = [
             (satellite, *bounds)
             for satellite, pieces in inventory.stores.items()
