@@ -42,6 +42,8 @@ from orbital_rebalancer.records.tensor_files import TensorFiles
 
 LOSS_ROUND_COUNT = 4
 """The planner expects the second largest loss of this many rounds, so one fault changes nothing."""
+BREAK_ROUND_COUNT = 16
+"""It expects sums to break if two have within this many rounds."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,6 +83,8 @@ class CommittedState:
     """Those on which a satellite has last sensed no carrier."""
     loss_shares: tuple[float, ...] = ()
     """Of the last rounds in orbit, unless all are 0. See Commit.loss_share."""
+    broken_rounds: tuple[int, ...] | UnsetType = UNSET
+    """The round_count before each of the last two commits with has_broken_sum."""
     slow_rates: ExpiringRates = ()
     sample_count: int = 0
     """Of all rounds. It ranks the forks."""
@@ -187,6 +191,9 @@ class CommittedState:
             suspects=commit.get_suspects(),
             failed_links=commit.failed_links,
             loss_shares=self._add_loss_share(plan, commit),
+            broken_rounds=(*(self.broken_rounds or ()), self.round_count)[-2:]
+            if commit.has_broken_sum
+            else self.broken_rounds,
             dead_links=update_dead_links(
                 self.dead_links, commit.reported, commit.missed_hops, commit.time_s
             ),
@@ -289,6 +296,10 @@ class CommittedState:
             failed_links=tuple(link[:2] for link in self.failed_links + self.dead_links),
             slow_rates=tuple(rate for rate, _ in self.slow_rates),
             loss_share=sorted((0.0, 0.0, *self.loss_shares))[-2],
+            has_broken_sums=sum(
+                self.round_count - count <= BREAK_ROUND_COUNT for count in self.broken_rounds or ()
+            )
+            == 2,
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
             open_transfers=self.ledger.transfers,

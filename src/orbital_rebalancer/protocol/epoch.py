@@ -65,7 +65,7 @@ class EpochOutcome:
         self.outage_s = self._deferred_outage_s = 0.0
         """The coordinator outage that follows the last plan's deadline."""
         self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
-        self._loss_share = 0.0
+        self._loss_share, self._has_broken_sum = 0.0, False
         self.station_factors: dict[int, float] = {}
         """The result of measure_station_links, if the ground leads."""
         self._failures = KnownFailures(
@@ -97,6 +97,7 @@ class EpochOutcome:
         """Set Commit.loss_share. Call this after the first attempt, before any amendment."""
         if len(trainers := self.plans[0].schedule.training["satellite"]):
             self._loss_share = float(np.mean(~self.get_collected()[trainers]))
+            self._has_broken_sum = self._loss_share > float(np.mean(~self.get_reported()[trainers]))
 
     def _collect_measured_rates(self) -> tuple[MeasuredRate, ...]:
         """A station's factor of 1 is listed only if it ends a known slowdown."""
@@ -283,6 +284,7 @@ class EpochOutcome:
             reported=reported,
             measured_rates=self._collect_measured_rates() or msgspec.UNSET,
             loss_share=self._loss_share or msgspec.UNSET,
+            has_broken_sum=self._has_broken_sum or msgspec.UNSET,
             missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),
             silent=self._failures.silent,
             suspects=self._failures.suspects,

@@ -203,6 +203,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The slow links and processors that the reports name, if any."""
     loss_share: float | msgspec.UnsetType = msgspec.UNSET
     """In orbit, the share of the trainers whose update or report the first attempt lost, if any."""
+    has_broken_sum: bool | msgspec.UnsetType = msgspec.UNSET
+    """In orbit, set if a report of the first attempt arrived without its update."""
     exchange: ExchangeOutcome | msgspec.UnsetType = msgspec.UNSET
     """Set if the plan has an Exchange."""
 

@@ -84,6 +84,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """What recent reports have measured."""
     loss_share: float = 0.0
     """The share of the reports that recent rounds have repeatedly lost, before any amendment."""
+    has_broken_sums: bool = False
+    """Whether the sums of recent rounds have repeatedly broken off on their way."""
     repair_end_s: float | None = None
     """For an amendment in orbit, when the leader's step begins."""
     captures: ReportedCaptures | None = None

@@ -1,9 +1,12 @@
 """How the forests of a leader in orbit limit what one failure costs."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 from orbit_support import (
+    ScriptedPlanner,
     build_cluster,
     build_fault,
     build_mesh_job,
@@ -13,7 +16,7 @@ from orbit_support import (
     wrap_function,
     write_contacts,
 )
-from protocol.orbit.test_repair import LossyPlanner, finish_job
+from protocol.orbit.test_repair import finish_job
 
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
@@ -24,6 +27,11 @@ from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
 CHAIN_LENGTH = 20
+
+
+class BufferingPlanner(ScriptedPlanner):
+    def schedule_epoch(self, snapshot):
+        return super().schedule_epoch(replace(snapshot, has_broken_sums=True))
 
 
 def build_chain_job(directory):
@@ -48,10 +56,20 @@ def test_buffering_relay_keeps_a_broken_sum_from_the_others(tmp_path):
         cluster = finish_job(build_cluster(job, [fault], planner))
         assert get_violation_codes(cluster) == set()
         commit = next(item for item in list_records(cluster, Commit) if item.leader is not None)
+        assert commit.has_broken_sum or planner is not None
         return round((1 - commit.loss_share) * CHAIN_LENGTH)
 
     assert count_first_contributors(None) == 1
-    assert count_first_contributors(LossyPlanner(job.planner)) >= 0.9 * CHAIN_LENGTH
+    assert count_first_contributors(BufferingPlanner(job.planner)) >= 0.9 * CHAIN_LENGTH
+
+
+@pytest.mark.parametrize(
+    ("rounds", "expected"), [((19,), False), ((3, 19), False), ((4, 19), True)]
+)
+def test_only_repeated_recent_breaks_make_relays_buffer(tmp_path, rounds, expected):
+    state = CommittedState.from_genesis(build_mesh_job(tmp_path).build_leader_config(0).genesis)
+    state = dataclasses.replace(state, round_count=20, broken_rounds=rounds)
+    assert state.build_snapshot().has_broken_sums == expected
 
 
 def test_ground_sends_a_keeper_sooner_while_rounds_lose_updates(tmp_path, monkeypatch):

@@ -109,7 +109,7 @@ class ForestSearch:
         is_charged = snapshot.levels_wh > world.energy.get_floors(self.start_s)
         self.may_join = np.pad(is_charged & ~snapshot.silent, (0, self._is_station.sum()))
         self._may_relay = self.may_join | self._is_station
-        is_lossy = snapshot.loss_share > 0 and snapshot.leader is not None
+        is_lossy = snapshot.has_broken_sums and snapshot.leader is not None
         self._buffers_sums = bool(
             is_lossy and snapshot.repair_end_s is None and sizes.cost.update_bits > 0
         )
