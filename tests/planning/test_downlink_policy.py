@@ -9,6 +9,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.capture import ImagingPlan
 from orbital_rebalancer.planning.ground import planner as ground_planner
 from orbital_rebalancer.planning.ground.choice import SitePlanner, add_ground_site, explain_job
+from orbital_rebalancer.planning.ground.rounds import SHAMPOO_REUSE_SETTINGS
 from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -135,3 +136,13 @@ def test_other_jobs_keep_their_planner(overrides):
 def test_unsupported_settings_are_refused(overrides, message):
     with pytest.raises(InputError, match=message):
         load_scenario(overrides={"planner.policy": "downlink"} | overrides)
+
+
+@pytest.mark.parametrize("weight_decay", [None, 0.3])
+def test_reused_tiles_get_more_regularization_unless_the_scenario_sets_it(weight_decay):
+    overrides = {"training.weight_decay": weight_decay, "training.algorithm": "shampoo"}
+    schedules, _ = roll_out(build_chain_planner(overrides), 400)
+    first, *_, last = (schedule.recipe for schedule in schedules if schedule.ground_round)
+    assert (first.color_jitter, first.shifts) == (0, False)
+    assert last.color_jitter and last.shifts
+    assert last.weight_decay == (weight_decay or SHAMPOO_REUSE_SETTINGS["weight_decay"])

@@ -2,10 +2,12 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 from planning.scheduling_worlds import build_profile, build_table_world, connect_pairs
 
+from orbital_rebalancer.datasets.capture import ImagingPlan
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 
 LABEL_COUNTS = np.full((1, 10), 2000)
@@ -29,3 +31,11 @@ def test_downlink_waits_for_the_energy_of_its_sender():
     charged = {"ground.flops": 1e18, "energy.eclipse_factor": 1, "energy.initial_wh": 120}
     drained = charged | {"energy.initial_wh": 48, "energy.allowance_wh_per_orbit": 47.8}
     assert estimate_time(drained, 1e8) == pytest.approx(3 * estimate_time(charged, 1e8), rel=0.05)
+
+
+def test_estimate_waits_for_the_capture_of_the_sample():
+    scenario, world = build_table_world(1, connect_pairs([(1, 0)], 0, 20_000, 1e12))
+    imaging = ImagingPlan([0.0, 20_000.0], [[0], [LABEL_COUNTS.sum()]])
+    profile = msgspec.structs.replace(build_profile(scenario), imaging=imaging)
+    stored_s = estimate_ground_training(scenario, world, LABEL_COUNTS, build_profile(scenario))
+    assert estimate_ground_training(scenario, world, LABEL_COUNTS, profile) > stored_s + 300

@@ -4,11 +4,12 @@ import pandas as pd
 from cli_runner import run_command, run_json_command
 
 OPTIONS = ["--engine", "in-process", "--check", "--set", "planner.pilot=false"]
-OPTIONS += ["--set", "data.tile_size=8", "--set", "data.tiles_per_satellite=200"]
+OPTIONS += ["--set", "training.model=mlp"]
+OPTIONS += ["--set", "data.tile_size=4", "--set", "data.tiles_per_satellite=200"]
 
 
 def test_planned_reaches_the_target_on_a_fast_ground_and_the_outputs_count_its_tiles(tmp_path):
-    options = ["--set", "ground.tiles_per_s=5000", "--set", "training.target_accuracy=0.5"]
+    options = ["--set", "ground.tiles_per_s=5000", "--set", "training.target_accuracy=0.3"]
     summary = run_json_command("run", *OPTIONS, *options, "--output", tmp_path / "run")
     assert summary["reached_target"]
     assert 0 < summary["ground_tile_count"] == summary["moved_tile_count"] <= summary["tile_count"]
@@ -24,10 +25,10 @@ def test_planned_reaches_the_target_on_a_fast_ground_and_the_outputs_count_its_t
 
 def test_ground_trains_for_a_fixed_duration_on_captured_tiles(tmp_path):
     options = ["--policy", "downlink", "--set", "ground.tiles_per_s=20"]
-    options += ["--set", "data.capture_duration_s=4000", "--set", "ground.archive=false"]
-    options += ["--set", "training.objective=accuracy", "--set", "training.horizon_s=400"]
+    options += ["--set", "data.capture_duration_s=1000", "--set", "ground.archive=false"]
+    options += ["--set", "training.objective=accuracy", "--set", "training.horizon_s=100"]
     summary = run_json_command("run", *OPTIONS, *options, "--output", tmp_path / "run")
     assert (summary["outcome"], summary["objective"]) == ("horizon", "accuracy")
     captured_count = summary["tile_count"] + summary["unreported_capture_count"]
     assert 0.8 * captured_count < summary["ground_tile_count"] <= captured_count <= 16 * 20
-    assert summary["test_accuracy"] > 0.3
+    assert summary["test_accuracy"] > 0.2

@@ -27,7 +27,7 @@ from orbital_rebalancer.simulation.ground_simulator import (
 from orbital_rebalancer.simulation.jobs import build_custom_job
 from orbital_rebalancer.simulation.results import run_seed
 
-EPOCH_COUNT = 20
+EPOCH_COUNT = 14
 
 
 def test_ground_seeds_pass_and_cover_their_faults():

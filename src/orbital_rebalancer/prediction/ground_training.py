@@ -42,11 +42,12 @@ def estimate_ground_training(
     bits = 8 * scenario.data.tile_bytes * tile_count
     limit_s = min(training.horizon_s, world.contacts.end_s)
     training_s = EPOCH_COUNT * tile_count * scenario.get_sample_flops() / scenario.ground.flops
-    time_s = estimate_sample_downlink(world, bits) + training_s
+    capture_s = profile.imaging.find_due_time(tile_count) if profile.imaging else 0.0
+    time_s = max(_estimate_sample_downlink(world, bits), capture_s) + training_s
     return None if profile.unreachable_reason or time_s > limit_s else time_s
 
 
-def estimate_sample_downlink(world: World, bits: float) -> float:
+def _estimate_sample_downlink(world: World, bits: float) -> float:
     """Return the mission time by which all downlinks have carried bits, within the batteries."""
     return estimate_ground_transfer(world, 0.0, bits, False, partial(_limit_rates, world.energy))
 
