@@ -47,7 +47,7 @@ The ground is limited by its tiles and not by its arithmetic, so regularization 
 - **A wrong guess:** smaller stages were expected to need fewer tiles. Whole kernels were better. So the stages are released at once if the
   downlinks limit the job, and by the rule of the orbit if the arithmetic does.
 - Without a limit on the draws, a run's wall-clock time is that of 200 samples a mission second. Going from 200 to 600 draws gains 5% to 10%, at up to three times the samples.
-- The rate matters little in `pairwise`. With 200 draws, it took 2,353 s at 200 tiles/s, 3,252 s at 20 and 4,175 s at 4 (two or three seeds).
+- With 200 draws, `pairwise` took 2,353 s at 200 tiles/s, 3,252 s at 20 and 4,175 s at 4 (two or three seeds).
 
 In `rings`, some classes are in planes that rarely see a station. Filling each downlink when it opens took 5,584 s (seeds 0 to 2), because the scarcest class
 had about 20 tiles. Letting a scarce class reserve the passes of the next 900 s takes 3,798 s. Windows of 6 tiles instead of 12 change nothing (3,823 s).
@@ -64,11 +64,23 @@ These figures are for seed 1 at 50 tiles/s. The accuracies are from training on 
 | 200; 600; 1,000 draws a tile | 0.714; 0.778; 0.783 at 5,000 s, and 0.897; 0.905; 0.909 after a day |
 | Rounds no larger than the balanced count, so that a scarce class has a larger share | **Nothing:** 0.896 against 0.897 after a day, and 0.53 against 0.71 at 5,000 s |
 
+A real run of that day, with the chosen settings, passed `check`. It downlinked 47,000 tiles, and its best version had a validation accuracy of 0.903.
+
+## Against the script
+
+[The measurement](../docs/benchmarks.md#ground-training) used seeds 200 to 202. The real runs are sooner than the script was on ten seeds, although the script paid for neither relays nor training:
+3,586 s against 4,410 s in `ocean`, and 1,653 s against 2,293 s in `pairwise`. The script had no color jitter. In `rings`, its free relays gave 2,293 s, and the real run takes 3,527 s.
+
+The docs used to say that the ground matches or beats the orbit with the links of `lab.toml`. That rested on an estimate, and predates the growing kernels. Its downlinks carry about 60 tiles a second
+and the target needs 1,000, so the ground takes 17 s against 12 s. The variant `slow_uplink` gives the same picture: 16 s against 12 s.
+
 ## The forecast
 
 `GroundRollout` runs the same planner without a cluster, so the arrivals are exact. The finish comes from the predictor of the orbit: the ground's samples over
 those that rounds of 200 would need on its present tiles. At the true finish, that ratio was 0.5 to 4.7, with means of 1.2 in `pairwise`, 2.3 in `lab.toml` and 3.3 in `ocean`.
 The forecast uses 1.8. The ratio rises steeply with the tiles, about sevenfold for twice as many in `pairwise`, so the time depends little on that constant.
+On the measurement seeds, the forecast was too long in `orbit.toml`: 1.2 times in `ocean`, 1.5 in `pairwise` and 1.5 in `rings`. It was 0.8 to 0.9 of the result in `lab.toml`.
+The predictor was fitted without color jitter, and probably overstates the tiles needed. A refit on runs of `downlink` is the next step. Until then, `planned` leans towards the orbit in a close case.
 
 The old estimate remains for scenarios without `ground.tiles_per_s`, because `ground_training_s` is a documented output and a roll-out needs a rate.
 

@@ -1,12 +1,10 @@
 """The mission-time benchmark of docs/benchmarks.md.
 
     python benchmarks/mission_time run DATA_DIRECTORY OUTPUT_DIRECTORY
-    python benchmarks/mission_time ground DATA_DIRECTORY OUTPUT_DIRECTORY
     python benchmarks/mission_time tables benchmarks/mission_time/results
 
 DATA_DIRECTORY holds eurosat_rgb.zip and landcover_igbp.npz. `run` skips the runs that already have
-a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes. `ground` measures training on the
-ground, which needs no cluster.
+a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes.
 
 On N machines, pass --shard I/N. Then copy every machine's OUTPUT_DIRECTORY/shards/*.csv into one
 OUTPUT_DIRECTORY/shards, and call `merge`. The shards are balanced by costs.csv, which `costs`
@@ -14,14 +12,11 @@ rewrites from the wall-clock times in OUTPUT_DIRECTORY.
 """
 
 import argparse
-import csv
 from pathlib import Path
 
-import msgspec
 from design import DOVE, LAB_TIMES_S, REFERENCE_TIMES_S, Run
 from execution import execute_runs
-from ground_training import GroundResult, measure_ground_training
-from markdown_tables import format_readme_scenarios, format_tables
+from markdown_tables import format_ground_training, format_readme_scenarios, format_tables
 from result_tables import is_counted, read_results, write_results
 from sharding import split_shards, update_costs
 from speedups import format_speedups
@@ -29,9 +24,6 @@ from stages import STAGES
 
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.experiments.seeds import parse_seeds
-from orbital_rebalancer.scenario.tables import write_table
-
-GROUND_PATH = Path("ground-training/samples.csv")
 
 
 def merge_shards(output_directory: Path) -> None:
@@ -44,24 +36,6 @@ def select_runs(arguments: argparse.Namespace, stages: list[str]) -> list[Run]:
     if arguments.seeds:
         runs = {run._replace(seed=seed) for run in runs for seed in arguments.seeds}
     return sorted(run for run in runs if run.scenario in (arguments.scenario or [run.scenario]))
-
-
-def read_ground_results(output_directory: Path) -> list[GroundResult]:
-    path = output_directory / GROUND_PATH
-    lines = path.read_text().splitlines()[1:] if path.exists() else []
-    return msgspec.convert(list(csv.reader(lines)), list[GroundResult], strict=False)
-
-
-def run_ground_training(arguments: argparse.Namespace) -> None:
-    path, results = (
-        arguments.output_directory / GROUND_PATH,
-        read_ground_results(arguments.output_directory),
-    )
-    finished = {Run(result.scenario, seed=result.seed) for result in results}
-    runs = [run for run in select_runs(arguments, ["planned"]) if run not in finished]
-    results += measure_ground_training(runs, arguments.data_directory.absolute(), arguments.cores)
-    path.parent.mkdir(parents=True, exist_ok=True)
-    write_table(path, GroundResult._fields, sorted(results))
 
 
 def run_stages(arguments: argparse.Namespace) -> None:
@@ -88,17 +62,16 @@ def main() -> None:
     )
     commands = parser.add_subparsers(dest="command", required=True)
     run_parser = commands.add_parser("run", help="execute the runs that have no result")
-    for command in (run_parser, commands.add_parser("ground", help="measure ground training")):
-        command.add_argument("data_directory", type=Path)
-        command.add_argument("output_directory", type=Path)
-        command.add_argument(
-            "--scenario",
-            action="append",
-            choices=[*REFERENCE_TIMES_S, *LAB_TIMES_S, DOVE],
-            help="default: all",
-        )
-        command.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
-        command.add_argument("--cores", type=int, default=get_core_count(), help="default: all")
+    run_parser.add_argument("data_directory", type=Path)
+    run_parser.add_argument("output_directory", type=Path)
+    run_parser.add_argument(
+        "--scenario",
+        action="append",
+        choices=[*REFERENCE_TIMES_S, *LAB_TIMES_S, DOVE],
+        help="default: all",
+    )
+    run_parser.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
+    run_parser.add_argument("--cores", type=int, default=get_core_count(), help="default: all")
     run_parser.add_argument("--stage", action="append", choices=STAGES, help="default: all")
     run_parser.add_argument("--shard", default="0/1", metavar="I/N")
     for name, description in [
@@ -110,20 +83,20 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.command == "run":
         run_stages(arguments)
-    elif arguments.command == "ground":
-        run_ground_training(arguments)
     elif arguments.command == "merge":
         merge_shards(arguments.output_directory)
     elif arguments.command == "costs":
         update_costs(read_results(arguments.output_directory.glob("*.csv")))
     else:
         results = read_results(arguments.output_directory.glob("*.csv"))
-        ground_results = read_ground_results(arguments.output_directory)
-        for title, table in format_tables(results, ground_results):
+        for title, table in format_tables(results):
             print(f"## {title}\n\n{table}\n")
         for path in sorted(arguments.output_directory.glob("*/runs.csv")):
-            table = format_readme_scenarios(read_results([path]), ground_results)
+            table = format_readme_scenarios(read_results([path]))
             print(f"## The README's scenarios at {path.parent.name}\n\n{table}\n")
+        for path in sorted(arguments.output_directory.glob("*/ground.csv")):
+            table = format_ground_training(read_results([path]))
+            print(f"## Ground training at {path.parent.name}\n\n{table}\n")
         for path in sorted(arguments.output_directory.glob("*/pairs.csv")):
             print(f"## The nine scenarios at {path.parent.name}\n\n{format_speedups(path)}")
 

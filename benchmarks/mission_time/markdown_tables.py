@@ -1,12 +1,11 @@
 """The tables of docs/benchmarks.md."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from statistics import fmean, median
 
 import stages
 from design import DOVE, LAB_PREFIX, LAB_TIMES_S, REFERENCE_TIMES_S, Run
-from ground_training import GroundResult
-from result_tables import Outcome, Results
+from result_tables import Results
 from summaries import Sample, collect_sample, find_fastest, format_ratio, format_table, format_time
 
 
@@ -78,51 +77,41 @@ def format_fixed_policies(results: Results) -> str:
     return format_table(names.split(","), rows)
 
 
-def collect_ground_sample(scenario: str, ground_results: Sequence[GroundResult]) -> Sample:
-    outcomes = {
-        run.seed: Outcome("reached", run.mission_time_s, energy_wh=run.energy_wh)
-        for run in ground_results
-        if run.scenario == scenario
-    }
-    return Sample(Run(scenario), outcomes)
-
-
-def format_readme_scenarios(results: Results, ground_results: Sequence[GroundResult]) -> str:
+def format_readme_scenarios(results: Results) -> str:
     rows = []
     for scenario in ("ocean", "water_only", "pairwise"):
         planned, *others = (
             collect_sample(Run(scenario, policy), results) for policy in ("planned", "none", "full")
         )
-        ground = collect_ground_sample(scenario, ground_results)
         rows.append([
             format_name(scenario), format_time(planned),
-            *(format_ratio([(other, planned)]) for other in (*others, ground)),
+            *(format_ratio([(other, planned)]) for other in others),
             " / ".join(map(format_energy, [planned, *others])),
         ])  # fmt: skip
-    names = "Scenario,`planned` (s),`none`,`full`,Ground training,Wh: `planned` / `none` / `full`"
+    names = "Scenario,`planned` (s),`none`,`full`,Wh: `planned` / `none` / `full`"
     return format_table(names.split(","), rows)
 
 
-def format_ground_training(results: Results, ground_results: Sequence[GroundResult]) -> str:
-    """Return two tables. The break-even rate assumes that the job in orbit gains nothing by it."""
-    cost_rows, ratio_rows = [], []
-    for scenario in REFERENCE_TIMES_S:
-        if not (runs := [run for run in ground_results if run.scenario == scenario]):
-            continue
-        planned, ground = (
-            collect_sample(Run(scenario), results),
-            collect_ground_sample(scenario, runs),
+def format_ground_training(results: Results) -> str:
+    """Compare both sites, and planned when it may choose between them."""
+    rows = []
+    for setting in stages.GROUND_TRAINING_SETTINGS:
+        orbit = collect_sample(Run(setting.scenario), results)
+        ground = collect_sample(setting._replace(policy="downlink"), results)
+        chosen = collect_sample(setting, results)
+        worst_ratio = max(
+            chosen.get_time(seed) / min(orbit.get_time(seed), ground.get_time(seed))
+            for seed in chosen.outcomes
         )
-        name, tile_count = format_name(scenario), fmean(run.tile_count for run in runs)
-        cost_rows.append(
-            [name, len(runs), f"{tile_count:,.0f}", format_time(ground), format_energy(ground)]
-        )
-        ratio = ground.compute_geometric_mean() / planned.compute_geometric_mean()
-        rate_text = f"{runs[0].rate_bps * ratio / 1e6:,.0f}" if planned.outcomes else "not run"
-        ratio_rows.append([name, format_ratio([(ground, planned)]), rate_text])
-    cost_names = ["Scenario", "Seeds", "Tiles", "Time (s)", "Downlink energy (Wh)"]
-    ratio_names = ["Scenario", "Ground training over `planned`", "It wins above (Mbit/s a link)"]
-    return f"{format_table(cost_names, cost_rows)}\n\n{format_table(ratio_names, ratio_rows)}"
+        rows.append([
+            format_name(setting.scenario) + " (lab)" * setting.scenario.startswith(LAB_PREFIX),
+            setting.overrides.partition("=")[2], format_time(orbit, False),
+            format_time(ground, False), format_ratio([(ground, orbit)]),
+            " / ".join(map(format_energy, [orbit, ground])),
+            format_time(chosen, False), f"{worst_ratio:.2f}",
+        ])  # fmt: skip
+    names = "Scenario,Rate,Orbit (s),`downlink` (s),Ratio,Wh: orbit / `downlink`,`planned` (s)"
+    return format_table([*names.split(","), "Worst seed"], rows)
 
 
 def format_baselines(results: Results) -> str:
@@ -193,14 +182,11 @@ def summarize_errors(samples: list[Sample]) -> list[object]:
     return [len(reached), len(reached) - len(runs), *shares]
 
 
-def format_tables(
-    results: Results, ground_results: Sequence[GroundResult]
-) -> Iterator[tuple[str, str]]:
+def format_tables(results: Results) -> Iterator[tuple[str, str]]:
     yield "Defaults", format_defaults(results)
     yield "Policies", format_policies(results)
     yield "The best fixed policy", format_fixed_policies(results)
     yield "When moving pays", format_map(results)
-    yield "Ground training", format_ground_training(results, ground_results)
     yield "Published algorithms", format_baselines(results)
     yield "Fast ground links", format_lab(results)
     yield "Prediction", format_predictions(results)

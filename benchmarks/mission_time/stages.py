@@ -70,6 +70,15 @@ GROUND_BASELINES = [
     }.items()
 ]
 
+GROUND_TRAINING_SETTINGS = [
+    Run(name, overrides=f"ground.tiles_per_s={rate}")
+    for rate, names in {
+        200: ("ocean", "water_only", "pairwise", "rings", "lab/ocean"),
+        5000: ("lab/ocean",),
+    }.items()
+    for name in names
+]
+
 MAP_POINTS = [
     *(Run("rings", overrides=f"links.cross_plane_share={share}") for share in (0.1, 0.5)),
     *(Run("sparse", overrides=f"links.max_range_km={km}") for km in (1000, 1800)),
@@ -106,6 +115,8 @@ STAGES = {
     "orbit-baselines": expand_settings(ORBIT_BASELINES, (), 2)
     + expand_settings([run for run in ORBIT_BASELINES if run.scenario in SPLIT_MESHES], (), 4),
     "ground-baselines": expand_settings(GROUND_BASELINES, (), 1),
+    "ground-training": expand_settings(GROUND_TRAINING_SETTINGS, ("planned", "downlink"))
+    + expand_settings([Run(run.scenario) for run in GROUND_TRAINING_SETTINGS]),
     "dove": expand_settings([Run(DOVE)], ("planned", *FIXED_POLICIES), None),
     "map": expand_settings(MAP_POINTS, ("planned", "none")),
     "small": expand_settings(SMALL_FLEET_SETTINGS, (), None),
