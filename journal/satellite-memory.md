@@ -107,3 +107,32 @@ function copies over 0.25 MiB. Private memory of 120 satellites after about 10 r
 The reference run now peaks at 3.87 GiB (`benchmarks/measure_run.py --memory` with 2,000 tiles a
 satellite; the machine was overloaded, so the samples were seconds apart). The trims raise the page
 faults from 1.2 to 2.1 million, and the system time from 10 or 12 s to 14 s.
+
+## Ten thousand processes on one machine
+
+With 5,400 satellites, a machine with 64 GiB ran out of memory. Each took 10.0 MiB of private pages, and 1.9 MiB of page tables and other
+kernel memory, which PSS omits. Comparing a satellite's 8.8 MiB with the launcher's pages (60 satellites, round 25) showed that **only 0.65 MiB
+were data**. 2.9 MiB were equal to the launcher's, and 2.6 MiB differed in at most four words. Strings alone accounted for 2 MiB.
+These are reference counts, which CPython 3.11 cannot stop writing.
+
+| Change | Private MiB, idle | Private MiB, round 25 | Kept |
+|---|---|---|---|
+| Before | 3.9 | 8.8 | |
+| A forker builds all satellites of its share, and then forks them | 1.7 | 7.9 | Yes |
+| That, with libc's `fork` | 1.4 | | No: it skips the hooks of the user's libraries |
+| Training in model workers | | 8.3 | No |
+| Filling the allocators' holes (incomplete for small blocks) | | 8.5 | No |
+| Both, and a trim after each plan | | 7.5 | No |
+
+So a trainer's memory cannot be halved. A large fleet fits only because [most of it gets no plan](sparse-plans.md).
+
+Every child copies the page tables of the launcher's anonymous memory, so that counts 10,000 times:
+
+| Finding | Change | Effect |
+|---|---|---|
+| The launcher built an energy model for each satellite. | The forkers build them. | With Starlink, page tables fell from 11.4 to 10.3 GiB. |
+| The 32 threads that hash the images left 200 MiB in glibc's arenas, which `malloc_trim` skips. It did not show on 3 cores. | One arena | With 600 satellites, page tables fell from 0.5 to 0.35 GiB. |
+| A fork and an exit touch every mapped page. | `MADV_COLLAPSE` before the forks | On 3 cores, 17.2 to 12.1 ms of CPU time for each process. The page tables stay, since the kernel reserves one for each huge page. On 32 cores the gain was within the noise. |
+
+A satellite could also have no process until its first message. That was rejected: a poll or a scheduled fault would start all of them in
+mid-run, and a disk fault would strike a store that is not yet open, unlike in the in-process engine.

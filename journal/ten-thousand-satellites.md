@@ -68,3 +68,35 @@ took 24.04 s of mission time.
 The goal of 3x is missed with warm caches. Later rounds fell from about 2.7 s to 2.3 s. Planning the
 first epoch while the hosts join helped less than expected: it then competes with the forks and takes
 7 to 8 s instead of 6.
+
+## On one machine
+
+| Obstacle | Change | Effect |
+|---|---|---|
+| Memory | [Its own entry](satellite-memory.md#ten-thousand-processes-on-one-machine) | |
+| The launcher needed 31,940 descriptors, and the hard limit was 20,000. | It forks in batches of 2,048. If the limit is too low, it leaves each listener to its process, and binds the port again when that ends. | 15,086 descriptors |
+| Binding 10,476 ports took 6.6 s of CPU time, twice. With `SO_REUSEADDR`, Linux first scans a quarter of the ephemeral range. | The option is set after the bind. | 0.1 s with the default range of 28,000 ports. With a range of 16,384 it still takes 10 s, twice. |
+
+Parking the listeners in the queue of a Unix socket would also have saved descriptors. But Linux counts those for the whole user, whose other
+programs could then pass no descriptor. With the chosen way, another socket can take a port between the end of a process and the new bind.
+The run then stops, and `resume` continues it.
+
+## 15,000 satellites on eight machines
+
+`benchmarks/large_fleet.toml` ran on eight virtual machines with 8 cores each, at 3a9cd1af. 300 satellites were to crash or pause within 100 s of
+mission time, and one machine lost power for 10 s. **It misses the limits of 5 s a round and 15 s a gap.** It was stopped after 8 epochs, and
+ended with `resume --finish`. `check` found no violation in 20 s and 1.3 GiB, and was incomplete because of the power loss. A machine needed 23 GiB.
+
+Epochs began 17 to 23 s apart before the power loss, and 32 to 72 s apart during it and the machine's return. The longest time without
+a commit of the leader was 69 s. An earlier start on faster machines had 16 s between epochs. Host 0's timeline shows, as means over the 8 epochs:
+
+| Part | Seconds an epoch | Cause | What would remove it |
+|---|---|---|---|
+| The round itself | 12 | Host 0's cores were 30% in use. Handlers were blocked for longer than their syncs explain. The cause was not found; all satellites of a host append to one history file. | A history file for each group of satellites is the first thing to try. |
+| Fault boundaries | 5.5 | Each start and end of a scheduled fault is a round trip to all launchers, with a synced checkpoint: 46 of 120 ms. | Advance the hosts only before an event that involves the faulty node. |
+| Parcel hops | 4.8 | 34 hops of 100 ms: an append to etcd (25 ms), and new TLS connections. Some of the boundaries are within them. | Charge a route in one append. |
+| Planning | 4.5 | A new fault in every epoch defeats the lookahead. The slowest plan took 10 s, and the first 23 s of CPU time. | Repair the prepared plan instead of planning again. |
+| A new coordinator's poll | 21 once | It opens a TLS connection to each satellite. | Poll through the launchers. |
+
+The first start also showed that under scheduled faults every satellite read the whole contact table, 17 MB each and 250 GB in all. It now maps the
+file. That gain was not measured by itself. Each host also keeps an idle connection to every remote satellite to find filtered ports, which took 15% of a core.

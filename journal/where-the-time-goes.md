@@ -80,3 +80,4 @@ Training takes a third of the CPU time, but hardly delays anything. The earlier 
 3. After the launcher has shrunk from 440 to 180 MiB: does that run now finish, and how much memory does it need?
 4. 15,000 satellites that all move tiles need about 160 GiB, so only several machines can run them. On eight with 8 cores each, do the
    rounds stay under 5 s, and how long does the job stop when one machine loses power?
+5. On how many cores should a launcher fork and end its children? What does the first table look like now? Does Starlink finish with one heap?

@@ -2,7 +2,7 @@
 
     python benchmarks/timeline run SCENARIO --output DIRECTORY --check
 
-journal/where-the-time-goes.md explains the tables. Tracing adds about 15% to the CPU time.
+journal/where-the-time-goes.md explains the tables. Tracing adds about 4% to the times.
 TRACED_FUNCTIONS may name further functions, as in tracing.py. SPAN_FILE saves the raw spans.
 """
 

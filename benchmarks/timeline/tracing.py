@@ -169,6 +169,4 @@ def install_traces(recorder):
     _replace_function(f"{SATELLITE}.serve_events", functools.partial(_wrap_event_loop, recorder))
     _replace_function("runtime.children:Child.kill", wrap_function)
     _replace_function("transport.connection:Connection.flush", wrap_function)
-    write_gauge = "runtime.gauge_file:GaugeFile.write_gauge"  # Its file has O_DSYNC.
-    _replace_function(write_gauge, functools.partial(wrap_function, name="sync"))
     os.fdatasync, os.fsync = (wrap_function(sync, "sync") for sync in (os.fdatasync, os.fsync))

@@ -49,7 +49,7 @@ _Fork = Callable[[int, Main, Callable[[], None]], None]
 _control: socket.socket | None = None
 """In a child, the socket to its launcher."""
 _MIN_FORKS_PER_FORKER = 12
-_MAX_FORK_CORE_COUNT = 8
+_MAX_FORK_CORE_COUNT = 16
 """Forks and exits lock the mappings that siblings share. More cores would only spin."""
 _PR_SET_CHILD_SUBREAPER = 36
 _LIBC = ctypes.CDLL(None)
