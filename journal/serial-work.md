@@ -3,7 +3,7 @@
 ## The problem
 
 On 32 idle cores, the checked reference run (seed 312, empty cache) took 31.8 s at 84e8d7ac, with 207 s of CPU time. The limits are
-21 s and 170 s. **Neither is shown to hold.** `benchmarks/run_timeline.py` split one run of 58 epochs there. Tracing raised it to 35.3 s.
+21 s and 170 s. **Neither is shown to hold.** An earlier form of `benchmarks/timeline` split one run of 58 epochs there. Tracing raised it to 35.3 s.
 
 | Part | Seconds | Per epoch, ms |
 |---|---|---|
@@ -61,11 +61,54 @@ seven back, and a checkpoint takes seven more. The leader's next plan depends on
 | `RWF_DSYNC`, a page for each slot, or `O_DIRECT` for the gauges | With 16 writers, 0.5 to 0.7 ms for all, as with `fdatasync`. |
 | Letting a woken relay preempt a training step, in three ways, or delaying the step | Inconclusive. The host was overloaded, and unchanged code took 5.8 and 14.5 s. |
 
-## What is left
+## The second attempt
 
-- The descent and the reduction take 204 ms, although their CPU time would fill 32 cores for about 100 ms. Satellites use `SCHED_BATCH`
-  with slices of 100 ms, so a relay may wait for a training step at each of 36 levels. Repeat the last experiment on an idle machine.
-- Even if the changes above removed all the time that they address, the reference run would take about 26 s.
-- `pairwise` and `water_only` were not timed against 0ed03b7 on an idle machine. `pairwise` ran 588 rounds here, and 371 at 0ed03b7 with another seed.
-- A round of ResNet-18 was not timed against 0ed03b7 either. The 6 GiB for model workers allow only 12 of them, whatever the number of cores.
-  No option prunes model files.
+[The table of phases](where-the-time-goes.md) showed 7.1 s for the first search, 12.1 s of serial work between epochs, and 45 s of CPU time outside all handlers.
+
+| Change | Gain by itself |
+|---|---|
+| The planner no longer rolls out two baselines that cannot win. Its measure of the time that ideal data would save gave 12% for every candidate, even after 1.5 million moved tiles. | The first search takes 0.7 s instead of 7.1 s, and so does the forecast's. |
+| Forks and exits use at most 16 cores. | See the next table. |
+| [Prepared satellites and a smaller launcher](satellite-memory.md#ten-thousand-processes-on-one-machine) | Peak memory 8.0 to 6.5 GiB. No gain in time was separated from the noise. |
+| The satellites share one configuration for relaying parcels. | No measurable gain: a hop took 7.0 ms before and after. |
+| Model workers may use an eighth of the memory, if that exceeds 6 GiB. | ResNet-18 gets 29 workers instead of 12 with 125 GiB. Not measured by itself. |
+
+A run of 6 rounds on 32 idle cores, twice each:
+
+| Cores for forks and exits | Forks, s | Exits, s | System time of the run, s |
+|---|---|---|---|
+| 4 | 2.12, 2.31 | 1.49, 1.26 | 36, 33 |
+| 8 | 1.18, 1.12 | 0.89, 0.74 | 31, 31 |
+| 16 | 0.84, 0.79 | 0.65, 0.56 | 40, 32 |
+| 32 | 0.61, 0.64 | 0.73, 0.65 | 45, 45 |
+
+Parallel roll-outs were the first idea for the search. But one roll-out took 70% of it, so they could have gained only 30%.
+
+## What stands in the way
+
+**The hops.** One traced epoch had 11 hops in 140 ms, and 7 of them, with 100 ms, were the one chain of a checkpoint. Running independent
+chains at once would thus gain at most 40 ms. It would also need a new rule for `resume`, which takes a hop that is overdue for the sign of an old disk.
+A hop is four steps in a row: the charge (0.9 ms), the sender's debit (1.9), the receiver's debit and custody (2.5 to 7), and the acknowledgement (1.3).
+Their profiles are flat:
+
+| CPU time between epochs | ms an epoch |
+|---|---|
+| The leader: predicting and building the commit, encoding the plan, its step | 35 |
+| Two standbys: decoding the entries, and the step | 17 |
+| Saving parts and accounts | 16 |
+| The coordinator's event loop and sockets | 13 |
+| Routing | 8 |
+| Appends to SQLite | 8 |
+
+| Not built | Estimated gain, ms an epoch |
+|---|---|
+| Append the next charge during the acknowledgement, if the sender has no other parcel | 7 |
+| Send the standbys their entries early, as a hint that only fills a cache | 13 |
+| Fewer checkpoints while the accuracy is far from the target. This changes results. | Up to 70 |
+
+Only running an epoch's hops during its own round would hide most of them. The leader would have to save its state in the middle of an epoch, and
+each relay would have to order a hop's debit after the plan's.
+
+**The descent.** Each of 32 levels syncs its debit before it forwards the plan. A lone sync takes 0.3 ms, but the median is 1.2 to 1.9 ms while 600 satellites sync.
+
+**`pairwise`** has 948 epochs of two satellites, and every step waits for the previous one. No function has over 7% of an epoch's 63 ms, apart from the wait for the planner (9 ms).

@@ -73,11 +73,36 @@ Training takes a third of the CPU time, but hardly delays anything. The earlier 
 | 5,400 satellites | Ran out of memory in round 7 | | A satellite took 12 MiB: 10.0 of private pages, 1.3 of page tables and 0.6 of other kernel memory. The estimate had admitted the run. |
 | 10,476 satellites | Not started | | The estimate is 110 GiB. The launcher also needs 31,940 descriptors, and the machine allowed 20,000. |
 
-## The second questions
+## The second table, at b5ad8ee0
 
-1. What do prepared satellites and huge pages gain in the forks and exits on 32 cores?
-2. Do 10,476 Starlink satellites fit into 64 GiB and 20,000 descriptors, now that only the nearest ones train?
-3. After the launcher has shrunk from 440 to 180 MiB: does that run now finish, and how much memory does it need?
-4. 15,000 satellites that all move tiles need about 160 GiB, so only several machines can run them. On eight with 8 cores each, do the
-   rounds stay under 5 s, and how long does the job stop when one machine loses power?
-5. On how many cores should a launcher fork and end its children? What does the first table look like now? Does Starlink finish with one heap?
+The questions for the later runs were: what do the changes gain, on how many cores should a launcher fork, does Starlink fit into 64 GiB and
+20,000 descriptors, and do rounds stay short on several machines? [Ten thousand satellites](ten-thousand-satellites.md) answers the last two.
+
+The run took **36.0 s and 229 s of CPU time**, again for 70 epochs. **This machine was about 30% slower than the first**: unchanged steps, such as
+decoding the images and appending to the log, took 1.3 times as long. Only [alternating runs](serial-work.md#against-release-040) compare commits. The limit is the same 7 s.
+
+| Phase | Total, s | 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| Start | 5.3 | 5.25 s | 5.25 s | 5.25 s | All wait for 4.0 s of serial work, and for the last fork. |
+| The first search | 0.2 | | | 5.5 s | It takes 0.9 s, mostly beside the forks. |
+| Broadcast | 9.2 | 66 ms | 116 ms | 132 ms | It is 32 levels below the leader. |
+| Training | 0.1 | 68 ms | 117 ms | 133 ms | It got the plan last. |
+| Reduction | 2.8 | 96 ms | 138 ms | 173 ms | The leader waits for a chain of 33 reports. |
+| Serial work between epochs | 15.0 | 218 ms | 307 ms | 343 ms | Epochs with more parcel hops |
+| End and results | 2.2 | 33.98 s | 34.02 s | 34.37 s | The process that verifies the stores |
+| `check` | 1.0 | | | 35.8 s | |
+
+| Single requests | Median, ms | Slowest 1%, ms |
+|---|---|---|
+| A plan's handler | 3.8 | 14.6 |
+| A training step | 2.1 | 8.9 |
+| A report's handler | 0.5 | 1.4 |
+| A sync | 1.9 | 10.8 |
+| A parcel hop | 8.8 | 28.1 |
+| An append to the log | 1.2 | 2.8 |
+
+Until 90% had reported, the satellites computed or sent for 2.5% of their time, were on disk for about 2%, and waited 0.6% for a core, 45% for the
+plan and 15% for their children. 35% of it they had finished. (This trace counted each sync of a gauge twice, which these shares correct.)
+53% of the cores were in use, and 5% in the tail. The critical path had 93 ms of CPU time, 58 ms in syncs, 16 ms of waiting for a core, and 7 ms of wake-ups.
+
+The first search is gone from the path. The two chains remain, and [the serial work](serial-work.md#what-stands-in-the-way) says why.

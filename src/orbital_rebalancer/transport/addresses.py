@@ -3,7 +3,7 @@
 import ipaddress
 import re
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from orbital_rebalancer.base.errors import InputError
 
@@ -77,7 +77,8 @@ def create_listener(address: Address, backlog: int | None = None) -> socket.sock
     """Return a listening socket. The host of address is an IP address."""
     host = address[0]
     if address[1] == 0:
-        return _listen_on_free_port(host, backlog or socket.SOMAXCONN)
+        with suppress(OSError):  # Only ports of closed connections may be left.
+            return _listen_on_free_port(host, backlog or socket.SOMAXCONN)
     return socket.create_server(
         address, family=get_address_family(host), backlog=backlog, dualstack_ipv6=host == "::"
     )
