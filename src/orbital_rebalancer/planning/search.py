@@ -207,7 +207,7 @@ class Search:
         targets = model.compute_targets(action, *model.cohorts.timeline.bounds_s[[0, -1]])
         return MoveReason(
             time_s=model.snapshot.time_s,
-            floor_count=int(np.median(targets.max(0))),
+            floor_count=int(np.median(targets.max(0).clip(max=model.snapshot.held_counts.sum(0)))),
             receiver_count=outcome.receiver_count,
             tile_count=max(round(outcome.tile_count), 1),
             unmoved_algorithm=self._options[unmoved.option_index].recipe.algorithm,
