@@ -5,11 +5,13 @@ import csv
 import numpy as np
 import pytest
 from cli_runner import run_command, run_json_command
+from msgspec.structs import replace
 from runs.test_manifest_runs import write_project
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -49,6 +51,14 @@ def test_a_forecast_starts_with_tiles_if_the_fleet_has_more_satellites_than_it_n
     snapshot = planner.build_initial_snapshot()
     assert (snapshot.held_counts.sum(axis=1) == 1).all()
     assert snapshot.held_counts.any(axis=0).all()
+
+
+def test_training_on_the_ground_is_estimated_to_wait_for_the_captures():
+    inputs = load_inputs(load_scenario(overrides=CAPTURE_SETTINGS))
+    job = inputs.scenario, inputs.world, inputs.label_counts
+    held_s = estimate_ground_training(*job, replace(inputs.profile, imaging=None))
+    assert held_s < inputs.dataset.captures.times_s.min()
+    assert inputs.dataset.captures.times_s.min() < estimate_ground_training(*job, inputs.profile)
 
 
 def test_each_satellite_captures_at_equal_intervals():
