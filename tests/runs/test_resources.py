@@ -1,3 +1,4 @@
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -6,9 +7,11 @@ from cgroup_support import emulate_cgroup
 from cli_runner import QUICK_OPTIONS, run_json_command
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.system_limits import Limit
 from orbital_rebalancer.runs import estimates
 from orbital_rebalancer.runs import resources as estimate
+from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.validate import validate_inputs
 from orbital_rebalancer.runtime import model_workers
@@ -90,6 +93,31 @@ def test_memory_estimate_covers_the_measured_peaks_of_long_jobs(
     inputs = load_inputs(load_scenario(None, settings))
     estimated_bytes = estimates.estimate_memory_bytes(inputs, estimates.Workload(round_count, 0))
     assert 1 <= estimated_bytes / (measured_mib * 2**20) <= 1.3
+
+
+def test_estimates_are_within_a_quarter_of_the_measured_peaks_of_5000_rounds():
+    """The measurements are those of journal/compaction.md, less the stored images."""
+    settings = {
+        "constellation.planes": 4,
+        "constellation.satellites_per_plane": 6,
+        "data.tiles_per_satellite": 200,
+    }
+    inputs = load_inputs(load_scenario(None, settings))
+    workload = estimates.Workload(5000, 0, is_led_from_orbit=True)
+    disk_bytes = estimates.estimate_disk_bytes(inputs, workload)
+    disk_bytes -= estimates.estimate_base_disk_bytes(inputs)
+    assert disk_bytes / 2**20 == pytest.approx(210, rel=0.25)
+    assert estimates.estimate_memory_bytes(inputs, workload) / 2**20 == pytest.approx(469, rel=0.25)
+
+
+def test_run_that_ends_at_its_horizon_has_a_smaller_margin_of_rounds():
+    margins = []
+    for horizon_s in (20, 86400):
+        inputs = load_inputs(load_scenario(None, {"training.horizon_s": horizon_s}))
+        arguments = inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names
+        forecast = call_in_worker(partial(load_forecast, *arguments, inputs.profile))
+        margins.append(estimates.forecast_workload(inputs).round_count / forecast.round_count)
+    assert margins[0] < 1.25 < margins[1]
 
 
 def test_memory_estimate_omits_the_tensors_that_ordered_training_frees(monkeypatch):

@@ -14,6 +14,10 @@ from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    MAX_CHECKPOINT_ROUND_COUNT,
+)
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.runs.fedbuff_plan import forecast_schedule
@@ -21,6 +25,7 @@ from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.host import must_conserve_memory
 from orbital_rebalancer.runtime.model_workers import count_model_workers
+from orbital_rebalancer.storage.tile_store import COMPACTION_EPOCH_COUNT
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
 from orbital_rebalancer.training.network import Network
@@ -43,6 +48,9 @@ COPY_DECAY_ROUND_COUNT = 120
 MEMORY_BYTES_PER_ROUND = 24_000
 """In the coordinator, and in the satellites that lead or have led."""
 MEMORY_BYTES_PER_SATELLITE_ROUND = 600
+MAX_GROWTH_ROUND_COUNT = MAX_CHECKPOINT_ROUND_COUNT / CHECKPOINT_SHARE
+"""After this many rounds, the interval between checkpoints no longer grows."""
+MEMORY_BYTES_PER_LATER_ROUND = 4000
 TORCH_LIBRARY_BYTES = 200 * 2**20
 NETWORK_BYTES_PER_PARAMETER = 64
 TENSOR_COPY_COUNT = 3
@@ -57,18 +65,22 @@ TRIAL_SAMPLE_COUNT = 64
 
 MAX_CAPTURE_OVERHEAD_BYTES = 4096
 """A captured tile may have a file of its own."""
-BASE_DISK_BYTES = 10 * 2**20
+BASE_DISK_BYTES = 2 * 2**20
 STORED_STATE_COUNT = 3
 """Optimizer states on disk while a round commits."""
 ALGORITHMS_WITHOUT_FACTORS = ("fedavg", "fedavgm", "fedprox", "fedadam", "scaffold")
-RECORD_BYTES_PER_SATELLITE_ROUND = 2300
-"""History, log and journal."""
+RECORD_BYTES_PER_SATELLITE_ROUND = 1400
+"""History and log."""
+JOURNAL_BYTES_PER_SATELLITE_ROUND = 900
+EARLY_CHECKPOINT_COUNT = 250
+"""A leader in orbit sends at most this many more than one per MAX_CHECKPOINT_ROUND_COUNT."""
 RECORD_BYTES_PER_MOVED_TILE = 30
 ROUND_COUNT_MARGIN = 1.4
+MIN_ROUND_COUNT_MARGIN = 1.1
+"""For a run that ends at its horizon, where only the duration of a round is uncertain."""
 PLATEAU_ROUND_COUNT = 600
 """Of a run whose target is unreachable, whatever the forecast."""
 MOVED_TILE_MARGIN = 1.25
-DISK_MARGIN = 1.1
 LARGE_FLEET_SATELLITE_COUNT = 200
 LARGE_FLEET_EPOCH_COUNT = 16
 """A workload's forecast schedules only this many epochs of such a fleet. Further ones refine the
@@ -84,6 +96,7 @@ class Workload(NamedTuple):
     algorithms: tuple[str, ...] = ()
     """Empty for all candidates."""
     idle_satellite_count: int = 0
+    is_led_from_orbit: bool = False
 
 
 def bound_workload(inputs: Inputs) -> Workload:
@@ -110,7 +123,10 @@ def forecast_workload(inputs: Inputs) -> Workload:
             profile,
             **options,
         )
-        round_count, training = ROUND_COUNT_MARGIN * forecast.round_count, inputs.scenario.training
+        training = inputs.scenario.training
+        horizon_ratio = training.horizon_s / max(forecast.mission_time_s, 1.0)
+        margin = min(ROUND_COUNT_MARGIN, MIN_ROUND_COUNT_MARGIN * max(horizon_ratio, 1.0))
+        round_count = margin * forecast.round_count
         if (
             not forecast.reaches_target
             and training.stop_on_plateau
@@ -121,9 +137,19 @@ def forecast_workload(inputs: Inputs) -> Workload:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)
         moved_count = MOVED_TILE_MARGIN * forecast.moved_tile_count
         idle_count = 0 if profile.unreachable_reason else forecast.idle_satellite_count
-        return Workload(round_count, moved_count, forecast.algorithms, idle_count)
+        is_led_from_orbit = forecast.aggregator == "orbit"
+        return Workload(
+            round_count, moved_count, forecast.algorithms, idle_count, is_led_from_orbit
+        )
 
     return call_in_worker(compute_workload)
+
+
+def estimate_base_disk_bytes(inputs: Inputs) -> int:
+    """Return the part of estimate_disk_bytes that every host needs, with the stored images."""
+    dataset = inputs.dataset
+    arrays = dataset.training_images, dataset.validation.tiles, dataset.test.tiles
+    return BASE_DISK_BYTES + sum(array.nbytes for array in arrays)
 
 
 def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
@@ -133,17 +159,25 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
     model_byte_count = 4 * inputs.trainer.parameter_count
     active_count = inputs.world.satellite_count - workload.idle_satellite_count
-    round_byte_count = active_count * RECORD_BYTES_PER_SATELLITE_ROUND
+    round_count = version_count = workload.round_count + 2
+    if workload.is_led_from_orbit:  # Only the checkpoints become model versions.
+        checkpoint_count = EARLY_CHECKPOINT_COUNT + round_count / MAX_CHECKPOINT_ROUND_COUNT
+        version_count = min(round_count, checkpoint_count)
+    satellite_byte_count = (
+        round_count * RECORD_BYTES_PER_SATELLITE_ROUND
+        + min(round_count, 2 * COMPACTION_EPOCH_COUNT) * JOURNAL_BYTES_PER_SATELLITE_ROUND
+    )
     recipes = _list_used_recipes(inputs, workload)
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
-        BASE_DISK_BYTES
+        estimate_base_disk_bytes(inputs)
         + int(inputs.label_counts.sum()) * tile_byte_count
         + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
-        + (workload.round_count + 2) * (model_byte_count + round_byte_count)
+        + version_count * model_byte_count
+        + active_count * satellite_byte_count
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
-    return math.ceil(DISK_MARGIN * byte_count)
+    return math.ceil(byte_count)
 
 
 def estimate_memory_bytes(
@@ -164,7 +198,9 @@ def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Eng
     process_count = satellite_count if engine == "processes" else 1
     copied_bytes = SATELLITE_COPIED_BYTES * (1 - math.exp(-round_count / COPY_DECAY_ROUND_COUNT))
     round_bytes = MEMORY_BYTES_PER_ROUND + satellite_count * MEMORY_BYTES_PER_SATELLITE_ROUND
-    return math.ceil(process_count * copied_bytes + round_count * round_bytes)
+    early_count = min(round_count, MAX_GROWTH_ROUND_COUNT)
+    later_bytes = (round_count - early_count) * MEMORY_BYTES_PER_LATER_ROUND
+    return math.ceil(process_count * copied_bytes + early_count * round_bytes + later_bytes)
 
 
 def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:

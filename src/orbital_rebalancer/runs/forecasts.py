@@ -50,6 +50,7 @@ class ForecastSummary(msgspec.Struct, frozen=True):
     algorithms: tuple[str, ...]
     time_use: dict[str, float]
     idle_satellite_count: int = 0
+    aggregator: str = "ground"
 
 
 def load_forecast(
@@ -77,6 +78,7 @@ def load_forecast(
             tuple(phase.algorithm for phase in forecast.phases),
             forecast.time_use._asdict(),
             forecast.idle_satellite_count,
+            forecast.aggregator,
         )
 
     job = scenario, world, label_counts, class_names, profile

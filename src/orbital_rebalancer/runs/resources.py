@@ -13,11 +13,11 @@ from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.estimates import (
-    BASE_DISK_BYTES,
     BASE_MEMORY_BYTES,
     IDLE_SATELLITE_MEMORY_BYTES,
     Workload,
     bound_workload,
+    estimate_base_disk_bytes,
     estimate_disk_bytes,
     estimate_memory_bytes,
     forecast_workload,
@@ -97,8 +97,8 @@ def require_host_resources(
         )
 
     def estimate_disk_share(workload: Workload) -> int:
-        disk_bytes = estimate_disk_bytes(inputs, workload) - BASE_DISK_BYTES
-        return BASE_DISK_BYTES + disk_bytes // host_count
+        base_bytes = estimate_base_disk_bytes(inputs)
+        return base_bytes + (estimate_disk_bytes(inputs, workload) - base_bytes) // host_count
 
     # A run that is far too large is refused without the time of a forecast.
     min_memory_bytes = (
