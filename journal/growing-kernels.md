@@ -144,7 +144,24 @@ The same code with and without stages gave these times, each on one seed:
 | 14 random scenarios with `patch_cnn` | 2.20 as a geometric mean, and 1.03 to 4.74 |
 
 Three further random scenarios exceeded 70 s of wall-clock time, one with stages and two without, and give no ratio.
-The harder targets, Fashion-MNIST and UC Merced have only link-free trials.
+
+## Real runs of the harder targets and other data
+
+These are the mission times in seconds of seeds 200, 201 and 202, on 600 processes.
+
+| Job | 329698b | 5e9e509 |
+|---|---|---|
+| `patch_cnn` to 0.905 | 2080, 2079, 1860 | 483, 620, 496 |
+| `conv_net` to 0.92 | 4382, 3430, 4383 | 1686, 1086, 737 |
+| `conv_net` on Fashion-MNIST to 0.85 | 1834, 1834, 1244 | 640, 800, 715 |
+| `conv_net` on UC Merced to 0.78 | 1357, 616, 692 | 388, 1537, 1148 |
+
+The link-free trials had promised 2.5x on UC Merced, and the real runs give 0.95x. The two slow seeds took 246 and 133 rounds against 48 and 54,
+at about half the time a round. With ten validation images a class, an accuracy has a standard error of three points, which is more
+than the gain of doubling the training. So the release rule and the stopping rule both follow noise there. Three seeds cannot separate that from a real loss
+of the tied stage. The next step would be ten seeds, with `training.grow_kernels` on and off.
+
+The forecast of `conv_net` to 0.92 was 447 s on every seed, against 737 to 1,686 s. It was not traced.
 
 ## Three seeds
 
