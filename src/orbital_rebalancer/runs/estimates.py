@@ -13,6 +13,7 @@ from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.datasets.large_arrays import fits_in_memory
 from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
@@ -212,7 +213,9 @@ def _estimate_recipe_memory_bytes(
     inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine, active_count: int
 ) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
-    shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
+    shared_bytes = BASE_MEMORY_BYTES
+    if fits_in_memory(image_bytes := inputs.dataset.training_images.nbytes):
+        shared_bytes += 2 * image_bytes  # Otherwise the kernel evicts the mapped pages.
     shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
     replica_count = _count_replicas(inputs)
     shared_bytes += (1 + replica_count) * SERVER_BYTES_PER_PARAMETER * parameter_count
