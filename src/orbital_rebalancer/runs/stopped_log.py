@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode, encode_packed
 from orbital_rebalancer.records.facts import Fact, FactRecord, Inventories
 from orbital_rebalancer.records.history import (
     Appended,
@@ -314,7 +314,7 @@ class StoppedLog:
                 preceding_hash = hash_payload(log.read_entry(length - 1).payload)
                 record = replace(inventories, preceding_hash=preceding_hash)
                 with contextlib.suppress(FencedError):  # A late standby has acquired a term.
-                    return log.append(term, length, encode(record))
+                    return log.append(term, length, encode_packed(record))
 
         self.write_log(append_entry)
 
