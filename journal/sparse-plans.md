@@ -33,6 +33,9 @@ Bytes per satellite and round, at 600 satellites. `benchmarks/log_size.py` print
 | Round `levels_wh` too | Rejected. Each level follows from the one before, so the error would pass that tolerance in a long job. |
 | Store the trees, and recompute the times on decoding | Rejected. Old logs would need every old scheduler, and the checker would share the scheduler's code. |
 
+With every entry, the log takes 59.7 bytes over 70 rounds (seed 200). If the ground leads, it takes 62.1, because stripes add a third hop for each satellite.
+With 4,800 satellites and 10 classes it takes 40, or 29 once the idle ones get no plan.
+
 Packing a plan of 600 satellites takes 4.6 ms, and unpacking it 0.9 ms. Compressing the plain plan for the standbys took 3.0 ms.
 
 **The goal of 20 bytes is out of reach** while the log is the checker's evidence. A trainer's checksum (8 bytes), level (5.5) and four hop times (11) are
@@ -85,5 +88,16 @@ A round reached every satellite, although a fifth of 10,000 did not train. Each 
 | **Choose the trainers by their slack, and remove the idle leaves from the finished schedule** | The solve still sees the whole fleet. A distant satellite gets a plan exactly when it has a transfer. |
 
 Both rules start above 2,000 satellites. Below, few satellites are idle, and their reports name the dead links that plans must avoid.
+
+These are checked in-process runs of 4,800 satellites with 1,000 EuroSAT tiles each, at cd908bc2. The first columns have `LARGE_FLEET_SIZE` set above the fleet's size.
+
+| Seed | All: s | Rounds | Wh | Nearest: s | Rounds | Wh |
+|---|---|---|---|---|---|---|
+| 200 | 181.3 | 43 | 5,677 | 167.6 | 44 | 3,492 |
+| 201 | 157.8 | 38 | 4,978 | 163.0 | 43 | 3,397 |
+| 202 | 168.7 | 40 | 5,236 | 163.0 | 43 | 3,397 |
+
+The trainers fell from 4,650 to 3,024, the mission time to 0.97 times, and the CPU time from 320 to 239 s.
+The count of trainers moves in steps of 1.25, and can alternate between two steps. That wakes more satellites than either needs.
 
 The first version dropped a sender as soon as its copies were released, so it never deleted them. `tests/protocol/test_large_fleets.py` caught that.
