@@ -188,7 +188,7 @@ def _print_alternatives(alternatives: Sequence[Any]) -> None:
                 _format_time(row.mission_time_s, row.reaches_target),
                 row.moved_tile_count,
                 row.energy_wh,
-                "yes" if row.is_chosen else "no" if row.fits_budget else "no: exceeds the budget",
+                _format_choice(row),
             )
             for row in sorted(
                 alternatives,
@@ -196,6 +196,14 @@ def _print_alternatives(alternatives: Sequence[Any]) -> None:
             )
         ),
     )
+
+
+def _format_choice(alternative: Any) -> str:
+    if alternative.is_chosen:
+        return "yes"
+    if not alternative.fits_budget:
+        return "no: exceeds the budget"
+    return "no: may skip the table" if alternative.skips_table else "no"
 
 
 def _print_time_use(report: dict[str, Any]) -> None:

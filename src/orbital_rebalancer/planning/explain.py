@@ -61,6 +61,8 @@ class Alternative(msgspec.Struct, frozen=True):
     is_chosen: bool
     fits_budget: bool
     """Whether training.energy_budget_wh covers it with its margin. Others rank last."""
+    skips_table: bool = False
+    """Whether its leader may not reach the satellites of the policy's move table."""
 
 
 class PlanExplanation(msgspec.Struct, frozen=True):
@@ -146,6 +148,7 @@ def _describe_candidate(
         forecast.energy_wh,
         candidate is best,
         not candidate.overspending_cost,
+        candidate.margin > 0,
     )
 
 

@@ -1,7 +1,7 @@
 """Chooses among the search's proposals by their roll-outs.
 
-The first decision takes the earliest forecast that fits in the energy budget. It has no margin: a
-known bias belongs in the roll-out, where `plan` shows it.
+The first decision takes the earliest forecast that fits in the energy budget and executes the user's
+move table. It has no other margin: a known bias belongs in the roll-out, where `plan` shows it.
 """
 
 import math
@@ -48,7 +48,7 @@ class Candidate:
     start_s: float
     """When the decision is due. The roll-out starts later if the lease must first return."""
     margin: float
-    """In mid-run: the log of the factor by which a change must be sooner, so that none repeats."""
+    """The log of the factor that it must gain, if it is a change in mid-run or skips a table."""
     pace: Pace
     """The measured delays that apply to it."""
     is_priced: bool = False
@@ -209,6 +209,7 @@ class Selection:
 
     def _add_candidates(self, proposals: list[Proposal], snapshot: PlannerInput) -> list[Candidate]:
         last, candidates = self._state, []
+        has_table_path = any(item.decision.path_rules.follows_table for item in proposals)
         for proposal in proposals:
             decision = replace(
                 proposal.decision,
@@ -222,7 +223,8 @@ class Selection:
             is_change = decision.action.is_in_orbit != last.decision.action.is_in_orbit
             is_change |= last.path.rules.has_stock > decision.path_rules.has_stock
             is_change = has_other_leader or (is_change and last.decision.search_s is not None)
-            margin = TUNING.min_change_gain * is_change
+            skips_table = has_table_path and not decision.path_rules.follows_table
+            margin = TUNING.min_change_gain * (is_change or skips_table)
             rollout = Rollout(self._planner, snapshot, state, self._max_step_count)
             pace = last.pace.blame_leader(excluded_count) if has_other_leader else last.pace
             candidates.append(Candidate(proposal, rollout, self._snapshot.time_s, margin, pace))
