@@ -1,5 +1,7 @@
 """The pace rule in a real job, which is told of no fault."""
 
+from itertools import groupby
+
 from cluster_support import read_epochs
 
 import orbital_rebalancer
@@ -20,7 +22,7 @@ SETTINGS = {
 }
 
 
-def test_ground_that_falls_behind_its_forecast_grants_a_lease(tmp_path):
+def test_ground_that_falls_behind_its_forecast_grants_one_lease(tmp_path):
     rows = [f"0,slow_link,gs{index},9999,0.01" for index in range(8)]
     (path := tmp_path / "faults.csv").write_text(
         "\n".join(["time_s,kind,target,duration_s,factor", *rows])
@@ -30,6 +32,5 @@ def test_ground_that_falls_behind_its_forecast_grants_a_lease(tmp_path):
     assert summary["reached_target"]
     assert check_run(tmp_path / "run").verdict == "passed"
     schedules = (epoch.plans[0].schedule for epoch in read_epochs(tmp_path / "run"))
-    first, *_, last = (schedule for schedule in schedules if schedule.recipe)
-    assert (first.leader, first.strategy_search_s) == (None, 0)
-    assert last.leader is not None
+    is_in_orbit = [schedule.leader is not None for schedule in schedules if schedule.recipe]
+    assert [key for key, _ in groupby(is_in_orbit)] == [False, True]

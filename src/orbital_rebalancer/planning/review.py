@@ -32,7 +32,7 @@ def review_decision(planner: "Planner", snapshot: PlannerInput, state: PlannerSt
         state.pace = replace(state.pace, lost_s=0.0)
     is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
     is_due = is_due and not state.pending_decision and not _is_on_pace(planner, snapshot, state)
-    state.has_lease = has_lease
+    had_lease, state.has_lease = state.has_lease, has_lease
     if has_lease or (decision.action.is_in_orbit and not (is_outdated or is_due)):
         state.path = strategy.update_path(snapshot, state)
     if is_outdated:
@@ -41,7 +41,9 @@ def review_decision(planner: "Planner", snapshot: PlannerInput, state: PlannerSt
     elif is_due:
         elapsed_s, late_s = start_s - (decision.search_s or 0.0), _measure_lateness(start_s, state)
         is_leader_failing = state.pace.lost_s > MAX_LOST_SHARE * elapsed_s
-        state.pace = state.pace.record_interval(decision.action.is_in_orbit, elapsed_s, late_s)
+        # A lease that arrives late has been delayed by the ground's links.
+        is_in_orbit = decision.action.is_in_orbit and (had_lease or not has_lease)
+        state.pace = state.pace.record_interval(is_in_orbit, elapsed_s, late_s)
         _decide(planner, snapshot, state, is_leader_failing)
     if state.pending_decision and state.review_s <= start_s:
         state.adopt_decision(state.pending_decision, start_s)
