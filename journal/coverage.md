@@ -96,3 +96,6 @@ cohort would meet 180 of the 239 cells within 500 s, and 220 within 1,000 s. But
 
 Flooding reaches 238 cells within 250 s. The next design should therefore send an order to the whole fleet as a bundle, and
 let each region's holders forward a few tiles towards the leader's path. That needs transfers outside a plan, which the protocol does not have.
+
+At commit d332f8a, with 20,000 tiles a satellite, seeds 200 to 202 took 2,337, 2,997 and 4,452 s, against 242, 305 and 247 s without clusters. That is 12 times as long.
+The design is unchanged. Flooding alone would take as long as the whole job without clusters, so even that design would reach 1.8 only if training overlapped it.

@@ -32,4 +32,61 @@ The median error of the forecasts was 17%, and 13 of 14 runs were within their i
 
 After the [refit](predictor-refit.md), `planned` ran on nine development fleets with `patch_cnn` on EuroSAT. The median error of the forecasts was 13%, and eight runs were within their
 interval. The ninth was fleet 25 again, at 1.67 times its forecast. One refit earlier, three fleets with 20 or 30 classes and a pilot were off by 0%, 3% and 32%.
-No fleet with a deep or pretrained model has been run since, and neither has the measurement suite.
+
+## The measurement suite
+
+These runs are from commit d332f8a, on training seed 201. All passed `check`. Nothing was tuned on them, and I read no more of them than this table. To save time, the alternative is the one with
+the earliest forecast. That of fleet 29 did not finish in the time available. Two runs of `planned` took about 400 s of CPU time, and the others under 300 s.
+
+| Fleet | Description | `planned` (s) | Forecast (s) | Moved tiles | Best alternative | Its time (s) | Time ratio | Energy ratio |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 294 satellites, 1 x 52 Mbit/s, 4 stations, ground_track, eurosat, patch_cnn | 16,489 | 16,407 | 0 | none-ground | 14,814 | 1.11 | 1.10 |
+| 1 | 165 satellites, 2 x 130 Mbit/s, 6 stations, plane_shards, eurosat, conv_net | 47 | 59 | 0 | floor100-orbit | 129 | 0.37 | 0.05 |
+| 2 | 144 satellites, 1 x 410 Mbit/s, 8 stations, ocean, mixed45, patch_cnn | 5,643 | 2,497 | 0 | none-ground | 3,430 | 1.65 | 1.77 |
+| 3 | 270 satellites, 2 x 62 Mbit/s, 6 stations, hot_spot, eurosat, patch_cnn | 177 | 192 | 0 | none-orbit | 176 | 1.00 | 1.00 |
+| 4 | 154 satellites, 1 x 51 Mbit/s, 3 stations, iid, mixed45, conv_net | 3,649 | 2,471 | 0 | none-ground | 6,167 | 0.59 | 0.25 |
+| 5 | 240 satellites, 3 x 2800 Mbit/s, 3 stations, dirichlet, eurosat, patch_cnn | 23 | 26 | 0 | none-orbit | 23 | 1.00 | 1.00 |
+| 6 | 165 satellites, 1 x 50 Mbit/s, 12 stations, shards, eurosat, patch_cnn | 3,461 | 1,722 | 0 | none-ground | 3,359 | 1.03 | 1.03 |
+| 7 | 215 satellites, 2 x 210 Mbit/s, 3 stations, ground_track, eurosat, conv_net | 81 | 119 | 85 | none-orbit | 96 | 0.84 | 1.05 |
+| 8 | 270 satellites, 1 x 3900 Mbit/s, 8 stations, plane_shards, eurosat30, patch_cnn | 16,728 | 8,626 | 0 | none-ground | 7,893 | 2.12 | 2.22 |
+| 9 | 300 satellites, 4 x 60 Mbit/s, 4 stations, ocean, eurosat, truncated_resnet18 | 965 | 887 | 0 | none-orbit | 965 | 1.00 | 1.00 |
+| 10 | 256 satellites, 1 x 300 Mbit/s, 8 stations, hot_spot, eurosat30, patch_cnn | 37,486 | 34,051 | 0 | none-ground | 29,074 | 1.29 | 1.35 |
+| 11 | 110 satellites, 1 x 3400 Mbit/s, 8 stations, iid, eurosat, conv_net | 735 | 800 | 0 | none-ground | 735 | 1.00 | 1.00 |
+| 12 | 264 satellites, 4 x 2100 Mbit/s, 8 stations, dirichlet, eurosat20, patch_cnn | 79 | 98 | 0 | none-orbit | 95 | 0.83 | 0.83 |
+| 13 | 300 satellites, 1 x 440 Mbit/s, 1 stations, shards, eurosat, patch_cnn | 5,759 | 5,738 | 9,704 | floor100-orbit | 15,333 | 0.38 | 0.66 |
+| 14 | 121 satellites, 2 x 3000 Mbit/s, 4 stations, ground_track, eurosat, conv_net | 204 | 219 | 6,249 | none-orbit | 255 | 0.80 | 2.03 |
+| 15 | 150 satellites, 1 x 1700 Mbit/s, 8 stations, plane_shards, eurosat, patch_cnn | 328 | 370 | 0 | none-ground | 328 | 1.00 | 1.00 |
+| 16 | 200 satellites, 3 x 170 Mbit/s, 1 stations, ocean, eurosat, patch_cnn | 92 | 106 | 0 | none-orbit | 92 | 1.00 | 1.00 |
+| 17 | 294 satellites, 2 x 50 Mbit/s, 3 stations, hot_spot, eurosat, conv_net | 52 | 57 | 0 | floor100-orbit | 52 | 1.00 | 1.00 |
+| 18 | 150 satellites, 4 x 410 Mbit/s, 3 stations, iid, mixed45, patch_cnn | 79 | 107 | 0 | floor100-orbit | 106 | 0.74 | 0.74 |
+| 19 | 169 satellites, 1 x 3100 Mbit/s, 1 stations, dirichlet, eurosat, truncated_resnet18 | 18,999 | 5,082 | 6,318 | none-orbit | 28,892 | 0.66 | 0.68 |
+| 20 | 286 satellites, 1 x 170 Mbit/s, 2 stations, shards, eurosat, patch_cnn | 11,592 | 11,592 | 3,586 | full-ground | 28,055 | 0.41 | 0.16 |
+| 21 | 168 satellites, 2 x 58 Mbit/s, 8 stations, ground_track, eurosat, conv_net | 5,119 | 693 | 1,117 | none-orbit | 4,412 | 1.16 | 2.47 |
+| 22 | 285 satellites, 2 x 220 Mbit/s, 6 stations, plane_shards, eurosat, patch_cnn | 170 | 207 | 0 | none-orbit | 198 | 0.86 | 0.80 |
+| 23 | 234 satellites, 3 x 83 Mbit/s, 2 stations, ocean, mixed45, patch_cnn | 338 | 420 | 0 | none-orbit | 338 | 1.00 | 1.00 |
+| 24 | 110 satellites, 1 x 9700 Mbit/s, 4 stations, hot_spot, eurosat, conv_net | 5,309 | 4,260 | 12,136 | none-orbit | 11,500 | 0.46 | 0.71 |
+| 25 | 210 satellites, 2 x 2300 Mbit/s, 4 stations, iid, eurosat, patch_cnn | 102 | 100 | 0 | floor100-orbit | 92 | 1.11 | 1.16 |
+| 26 | 165 satellites, 1 x 54 Mbit/s, 10 stations, dirichlet, eurosat, patch_cnn | 14,289 | 5,102 | 0 | none-ground | 12,785 | 1.12 | 1.11 |
+| 27 | 296 satellites, 3 x 140 Mbit/s, 12 stations, shards, eurosat, conv_net | 41 | 37 | 0 | none-orbit | 41 | 1.00 | 1.00 |
+| 28 | 280 satellites, 2 x 4200 Mbit/s, 4 stations, ground_track, eurosat, patch_cnn | 102 | 96 | 1,445 | none-orbit | 123 | 0.83 | 1.84 |
+| 29 | 132 satellites, 4 x 810 Mbit/s, 8 stations, plane_shards, eurosat, truncated_resnet18 | 656 | 228 | 0 | none-orbit |  |  |  |
+
+Ten fleets also got the selection by real runs on seed 200. **Selecting by forecast favors `planned`:**
+
+| Fleet | 0 | 1 | 2 | 3 | 5 | 6 | 7 | 8 | 11 | 28 | Geometric mean |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Time ratio, selected by forecast | 1.11 | 0.37 | 1.65 | 1.00 | 1.00 | 1.03 | 0.84 | 2.12 | 1.00 | 0.83 | 1.00 |
+| Selected by runs | 1.12 | 1.00 | 1.68 | 1.00 | 1.00 | 1.50 | 0.84 | 2.15 | 1.00 | 0.83 | 1.16 |
+
+## What to try next
+
+The losses are fleets with one terminal a satellite, in which `planned` moved nothing and the alternative is led from the ground. I ran three such development fleets, with indices above 29.
+`planned` took 0.93, 0.85 and 1.69 times as long as `none` from the ground in fleets 43, 52 and 36. That shows no bias by itself, but their logs show two defects. Neither is fixed.
+
+- **The turnover depends on the timeline.** It counts the members within a quarter of the search's timeline. With `training.aggregator = "auto"`, the path of the leader in orbit sets that
+  span for the ground too. Fleet 36 had a turnover of 7.7 under `planned`, and 11.1 with the ground as the only leader, so the same job had two forecasts. A late review has a short timeline: the
+  turnover fell to 2.2, and the next 12 rounds took 4,100 s where the first 42 had taken 7,400 s. The window should be a share of the whole job, whatever remains of it.
+  In five measurement fleets, an alternative with a fixed leader had an earlier forecast than `planned`, by 1% to 12%.
+- **A job that keeps its pace keeps its first round size,** although its stage changes. A job with one candidate has no roll-out, and so searches again in each fifth. A new stage should prompt a search.
+
+Measure such changes on a third seed of the generator, since the second has now been seen.

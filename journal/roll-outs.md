@@ -136,3 +136,11 @@ searches, the cost model and the roll-outs each have about a third of that, so t
 
 ## Not changed
 A transfer can still start over 240 s after its solve if no newer plan can reach its satellites. [Only moving nothing avoids that](leads-in-orbit-and-planning.md).
+
+## A late lease is the ground's delay
+The first test of the pace rule in a real run slowed all stations to a hundredth. The ground rightly granted a lease, which then arrived 130 s late over the same uplinks. The new leader counted
+that as its own delay and gave the lease back, twice, and the job took 662 s. I first guessed that it had forgotten the stations' measured rates, but storing them changed nothing.
+The delay until a lease arrives now counts against the ground.
+
+A leader in orbit whose own links are slow is not replaced, since it plans around them and loses no round. In one run its rounds took 24 s instead of 9 s. Comparing it with another leader
+gained nothing there, because the handover took 70 s on those links.
