@@ -1,7 +1,7 @@
 """Chooses among the search's proposals by their roll-outs.
 
-The first decision takes the earliest forecast that fits in the energy budget and executes the user's
-move table. It has no other margin: a known bias belongs in the roll-out, where `plan` shows it.
+The first decision takes the earliest forecast that fits in the energy budget and executes any move
+table. It has no other margin: a known bias belongs in the roll-out, where `plan` shows it.
 """
 
 import math
