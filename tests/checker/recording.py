@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.checker import run_files, windows
 from orbital_rebalancer.checker.check import check_history
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.facts import Fact, Inventories
 from orbital_rebalancer.records.history import (
     BundleReceived,
@@ -92,7 +92,7 @@ class Recording:
             if entries and not isinstance(record, Fact):
                 *_, parent = entries[min(self.entry_indices[record.previous_hash], index - 1)]
                 record = replace(record, previous_hash=hashlib.sha256(parent).digest())
-            entries.append((index, term, encode(record)))
+            entries.append((index, term, encode_packed(record)))
         return entries
 
     def check(self, entries=None, window_row_count=500):
