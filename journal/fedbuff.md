@@ -39,4 +39,6 @@ them with the history.
   passes are long, nearly all were discarded: 14,000 epochs for 20 steps. A satellite now waits for the step, or for the end of its pass.
 - The simulator found that shortening an epoch for one satellite's next session could drop the update that fills the buffer. The job
   then made epochs of 0.6 s without progress.
+- The default buffer was first 10, or the whole fleet if that was smaller. In a fleet of nine whose tiles kept moving, an update was always discarded
+  before the last one arrived, and the job took no step. The default is now a quarter of the fleet, up to 10. A large explicit buffer can still stall.
 - With captures, the header of a broadcast changes in every epoch. Encoding the same weights again took half of a run's wall time, so the codec now keeps its last result.

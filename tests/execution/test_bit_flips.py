@@ -70,6 +70,8 @@ def test_named_algorithm_survives_the_worst_bit_in_every_update(tmp_path, monkey
         "faults.bit_flip_share": 1,
         "training.horizon_s": 60,
     }
+    if algorithm == "fedbuff":  # The ground leads it, and only two satellites see a station.
+        settings |= {"training.aggregator": "ground", "training.horizon_s": 120}
     run = record_job(build_mesh_job(tmp_path, **settings))
     assert run.find_record(Finish).status == "horizon"
     events = list_events(run, UpdateCorrupted)

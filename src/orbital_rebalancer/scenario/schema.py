@@ -362,7 +362,7 @@ class TrainingSettings(Section, frozen=True):
         Annotated[int, Meta(ge=1, le=MAX_SATELLITE_COUNT)] | None,
         describe_key(
             "Updates in each server step of `fedbuff`. 1 is asynchronous federated learning. If "
-            "unset: 10, or the number of satellites if that is smaller."
+            "unset: a quarter of the satellites, but at most 10."
         ),
     ] = None
     staleness_exponent: Annotated[
@@ -424,7 +424,7 @@ class TrainingSettings(Section, frozen=True):
         return self.algorithm == "fedbuff"
 
     def get_buffer_size(self, satellite_count: int) -> int:
-        return self.buffer_size or min(DEFAULT_BUFFER_SIZE, satellite_count)
+        return self.buffer_size or min(DEFAULT_BUFFER_SIZE, max(satellite_count // 4, 1))
 
     def get_sampler(self, algorithm: str | None = None) -> str:
         """Resolve "auto". Local steps need every class on each satellite (journal/replay.md)."""
