@@ -3,8 +3,10 @@
 import signal
 
 from cli_runner import run_json_command, wait_until
-from cluster_support import GATE_EPOCH, HOST_COUNT, stop_launchers
+from cluster_support import GATE_EPOCH, HOST_COUNT, read_records, stop_launchers
 from etcd_support import SECRET
+
+from orbital_rebalancer.records.log import Commit
 
 SETTINGS = {"cluster.standby_count": 2}
 
@@ -15,9 +17,11 @@ def test_status_keeps_its_version_while_a_restarted_host_waits(start_host, monke
     launchers[2].wait_for_middle_epoch()
     launchers[2].stop(signal.SIGKILL)
     launchers[0].advance_to_epoch(GATE_EPOCH + 3)
+    last_epoch = GATE_EPOCH + 4  # It has begun, and the gate holds only the next one.
+    wait_until(lambda: read_records(launchers[0].directory, Commit)[-1].epoch == last_epoch)
     stop_launchers(launchers[:2], signal.SIGKILL)
     stopped = run_json_command("status", launchers[2].directory)
-    assert (stopped["state"], stopped["epoch"]) == ("stopped", GATE_EPOCH + 3)
+    assert (stopped["state"], stopped["epoch"]) == ("stopped", last_epoch)
     launcher = start_host(2, SETTINGS)
     wait_until(lambda: "Waiting for 3 hosts" in launcher.read_stderr())
     running = run_json_command("status", launcher.directory)
