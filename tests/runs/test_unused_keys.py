@@ -45,9 +45,9 @@ def write_tables(tmp_path, monkeypatch):
         ),
         (
             "training.tiles_per_s=5",
-            "constellation.overrides=speed.csv constellation.contacts=named.csv training.flops=1e9",
             "constellation.overrides=speed.csv constellation.contacts=named.csv "
             "training.aggregator=auto",
+            "constellation.contacts=named.csv training.aggregator=auto",
         ),
         ("training.gradient_clip=1", "training.algorithm=local_muon", "training.algorithm=fedavg"),
         ("constellation.phasing=0", "constellation.planes=1", ""),
@@ -68,6 +68,11 @@ def test_a_key_must_affect_at_least_one_scenario(assignment, unused_settings, us
     require_used_keys([key], [unused, used, unused])
     with pytest.raises(InputError, match=f"{key} has no effect"):
         require_used_keys([key], [unused, unused])
+
+
+def test_speed_of_the_codecs_can_be_set_under_a_leader_on_the_ground():
+    overrides = {"training.aggregator": "ground", "training.flops": 1e9}
+    assert orbital.load_scenario(overrides=overrides).training.flops == 1e9
 
 
 def test_the_python_api_refuses_an_override_without_effect():

@@ -133,8 +133,6 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
             "training.stop_on_plateau",
         ]
         yield keys, 'training.objective is "accuracy"'
-    if training.aggregator == "ground":
-        yield ["training.flops"], 'training.aggregator is "ground"'
     if scenario.planner.policy == "downlink":
         yield ["training.aggregator", "training.min_participation"], "no satellite trains"
     if scenario.planner.calibration or scenario.planner.predictor != "builtin":
@@ -159,9 +157,6 @@ def _apply_fleet_rules(
     settings = scenario.constellation
     if settings.overrides:
         keys = list_replaced_keys(settings.overrides, satellite_names)
-        if not scenario.training.flops and scenario.training.aggregator != "ground":
-            # The default of training.flops derives from this key, and not from the table.
-            keys = [key for key in keys if key != "training.tiles_per_s"]
         yield keys, "constellation.overrides has a value for every satellite"
     if settings.contacts and not has_orbits:
         cause = "the satellites of constellation.contacts have no orbits"
