@@ -65,3 +65,6 @@ Slowing all uplinks by 1% stopped a job that the ground led, and slowing all lin
 
 A sudden slowdown still costs the epoch in which it begins. A hop that is really late would shift its subtree's hops, their debits and the deadline, all of
 which are logged before the epoch starts. That was not built.
+
+**Open.** A leader whose own links run at 2% used to lose every round, so the pace rule replaced it. It now trains in rounds of 24 s instead of 8.5 s, and stays.
+Letting the pace rule count such a leader as failing did not replace it in `tests/known_issues/test_slow_leader.py`. The timeline of the leader's path should use the measured rates.

@@ -139,13 +139,18 @@ def test_measured_and_predicted_seconds_by_cause_sum_to_their_totals(
     assert times["predicted_s"].sum() == pytest.approx(forecast["mission_time_s"])
 
 
-def test_the_faults_have_the_whole_cost_of_failed_and_abandoned_rounds(summary, read_table):
+def test_the_faults_have_the_whole_cost_of_failed_and_abandoned_rounds(
+    directory, summary, read_table
+):
     effects = read_table("fault-effects")
     keys = ["abandoned_round_count", "abandoned_energy_wh", "failed_round_count"]
     keys += ["failed_energy_wh", "missed_update_count", "restoration_s"]
     assert effects[keys].sum().to_dict() == pytest.approx({key: summary[key] for key in keys})
     assert effects["kind"].tolist() == ["wipe_disk"] * 3 + ["partition", "crash", "crash"]
-    leader_count = effects["abandoned_round_count"][[3, 5]].sum()
+    # The planner may have made a target of the crash at 100 s a leader too.
+    run = orbital.open_run(directory)
+    has_led = not {"sat4", "sat5", "sat9"}.isdisjoint(run.epochs["leader"])
+    leader_count = effects["abandoned_round_count"][[3, 4, 5] if has_led else [3, 5]].sum()
     assert leader_count == summary["abandoned_round_count"]
 
 
