@@ -84,6 +84,19 @@ A run of 6 rounds on 32 idle cores, twice each:
 
 Parallel roll-outs were the first idea for the search. But one roll-out took 70% of it, so they could have gained only 30%.
 
+## Against release 0.4.0
+
+Three alternating runs on 32 idle cores, with seed 312. They include all other work up to 819e53f7. **No limit holds yet.**
+
+| Scenario | Commit | Wall-clock time, s | CPU time, s | Ratios of the medians | Limits |
+|---|---|---|---|---|---|
+| `ocean` | 0ed03b7 | 56.2, 51.6, 47.9 | 533, 440, 420 | | |
+| `ocean` | 819e53f7 | 29.2, 29.0, 26.9 | 193, 189, 178 | 1.78x; 2.33x | 2.5x; 2.5x |
+| `water_only` | 0ed03b7 | 60.5, 61.2, 57.9 | 530, 536, 517 | | |
+| `water_only` | 819e53f7 | 39.4, 40.0, 37.6 | 247, 247, 238 | 1.54x; 2.15x | 2x |
+
+`pairwise` was not timed again, and a round of ResNet-18 has never been timed against 0ed03b7.
+
 ## What stands in the way
 
 **The hops.** One traced epoch had 11 hops in 140 ms, and 7 of them, with 100 ms, were the one chain of a checkpoint. Running independent

@@ -81,14 +81,28 @@ Parking the listeners in the queue of a Unix socket would also have saved descri
 programs could then pass no descriptor. With the chosen way, another socket can take a port between the end of a process and the new bind.
 The run then stops, and `resume` continues it.
 
+**The run has not finished on one machine.** It was tried three times on 32 cores and 64 GiB, and ran out of memory in rounds 14, 12 and 21. The last try,
+at b5ad8ee0, had 12 GiB of swap space, which did not help. All three skipped the test of free memory. The estimate of 62.5 GiB is too low by at least 4%.
+
+| At the last try | |
+|---|---|
+| Start | 107 s: 35 s of inputs, ports and provisioning, about 55 s of forks, and the first epochs |
+| Rounds 1 to 17 | 28 s |
+| The processes' memory after the forks, and in round 21 | 21 and 50 GiB |
+| Page tables, and the kernel's other memory | 7.2 and 7.5 GiB |
+
+With about 45 rounds, a machine with 128 GiB would probably need under 4 minutes. Whether the processes would stay under 60 GiB is open: each
+satellite that ever gets a plan adds 5.5 MiB for good. In the second try, a round had 2,500 to 4,200 such satellites, and 14 epochs had 4,489.
+A steadier choice of trainers is the next step. A run that follows another large one can also find its ports still in use for a minute.
+
 ## 15,000 satellites on eight machines
 
 `benchmarks/large_fleet.toml` ran on eight virtual machines with 8 cores each, at 3a9cd1af. 300 satellites were to crash or pause within 100 s of
 mission time, and one machine lost power for 10 s. **It misses the limits of 5 s a round and 15 s a gap.** It was stopped after 8 epochs, and
 ended with `resume --finish`. `check` found no violation in 20 s and 1.3 GiB, and was incomplete because of the power loss. A machine needed 23 GiB.
 
-Epochs began 17 to 23 s apart before the power loss, and 32 to 72 s apart during it and the machine's return. The longest time without
-a commit of the leader was 69 s. An earlier start on faster machines had 16 s between epochs. Host 0's timeline shows, as means over the 8 epochs:
+The first rounds ended 23, 18 and 18 s apart, and the power loss fell into the second of these gaps. While the machine returned and the coordinator
+restarted, the gaps were 48, 69 and 37 s. An earlier start on faster machines had 16 s between epochs. Host 0's timeline shows, as means over the 8 epochs:
 
 | Part | Seconds an epoch | Cause | What would remove it |
 |---|---|---|---|
