@@ -9,3 +9,21 @@
 | A model of 9 MB | MobileNetV2 with ten classes. That description had 45 MB, which takes 1,440 s over its uplink. No pass is that long, so the federated baselines could hardly have trained. |
 | 50 tiles/s on the ground | An assumption: one data-centre GPU against an embedded one. |
 | The default mapping of land cover | It gives 76% water. Planet images mostly land, but the grid does not separate lakes from oceans, and `SeaLake` needs a source. |
+
+## What happened
+
+[The table](../docs/benchmarks.md#a-day-of-captures) has the result. No value of the world was changed after the first run.
+
+- The first FedAvg, with default settings, reached 0.65 on seed 1. Against that, `planned` would have looked over ten times sooner. Tuning gave FedAvg 14 points, and left a factor of 4.9.
+- `planned` first lost to `none`, and both idled for ten hours. [Two rules of the planner](capture.md#the-planner) caused that. They were fixed on seed 1, before the measurement.
+- The first attempt at the measurement ran only `downlink`, since the grid called `planned` and `none` infeasible. With 207 satellites, each one's share of the first 100 captures rounded to zero. No small test had more satellites than that.
+- `floor:10` moved about 130 tiles in six hours on seed 1, for an accuracy of 0.813 against 0.810. A leader in orbit had 0.36 after 1.5 hours, when the ground had 0.68. The urban classes are so rare that only the ground's passes reach enough of them.
+
+**The speedup counts conservatively.** The baseline's time is that of its best version, not the horizon. Each run counts only from when its test accuracy stays at the level.
+
+## What remains
+
+- **`async` has no run of a whole day.** It takes 14,000 server steps of 155 ms. Encoding each new broadcast in 3 bits is 55% of that, and evaluating it 12%. Its three runs were ended with
+  `resume --finish` at 27,067 s, about 28,000 s and about 22,000 s, and then checked. The documented command completes the table and the figure.
+- The rounds of `planned` grow to 300 s and 12,000 samples, three quarters of them water. The predictor wants more of the rare tiles in each round, and overrates that when it plans for an accuracy of 1.
+  FedAvg gained 6 points from short rounds, so `planned` may have room too. That was not tried.
