@@ -27,4 +27,4 @@ the first job. The second was measured while they were chosen, so it is no indep
 | 24 satellites, led from orbit | 223; 1,049; 1,432 | 440; 471; 485 | 574 for 2,593 rounds |
 | 80 satellites, led from the ground | 2; 239; 429 | 775; 1,045; 1,056 | 1,261 for 600 rounds |
 
-No job of more than 1,550 rounds, and no PyTorch model, was measured again.
+No PyTorch model was measured again. [Compaction](compaction.md#memory) has jobs of 5,000 rounds, and limits the growth per round to the first 1,000.
