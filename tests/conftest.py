@@ -13,7 +13,12 @@ loader.BUILTIN_SCENARIO_PATH = TEST_SCENARIO_PATH
 DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")
 )
-SLOW_FILES = ("test_builtin_scenario.py", "test_docs.py", "test_calibrate.py")
+SLOW_FILES = (
+    "test_builtin_scenario.py",
+    "test_docs.py",
+    "test_calibrate.py",
+    "test_failed_leaders.py",
+)
 SLOW_DIRECTORIES = (
     "compatibility",
     "simulation",

@@ -38,14 +38,16 @@ def test_only_the_models_accumulate_and_the_log_holds_no_tensor():
     [("00002-state", "00003-update", "00001-model", "00003-model"), ("00003-state",)],
 )
 def test_new_leader_continues_with_the_same_models(algorithm, lost_prefixes):
-    cluster = run_cluster(3, algorithm)
+    epoch_count = 3 + (algorithm == "fedbuff")  # Its first epoch only sends the model.
+    cluster = run_cluster(epoch_count, algorithm)
     files = cluster.leader.committed.files
     remove_files(cluster, *lost_prefixes)
     cluster.satellites = list(map(cluster.start_satellite, range(len(cluster.satellites))))
     cluster.start_leader()
-    cluster.run_until_epoch(4)
+    cluster.run_until_epoch(epoch_count + 1)
     assert {files.model, files.state} <= cluster.tensors.files.keys()
-    assert cluster.leader.committed.files == run_cluster(4, algorithm).leader.committed.files
+    expected = run_cluster(epoch_count + 1, algorithm)
+    assert cluster.leader.committed.files == expected.leader.committed.files
     assert cluster.read_records()[-2].schedule.recipe.algorithm == algorithm
     assert not cluster.check_history().violations
 
