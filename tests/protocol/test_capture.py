@@ -148,6 +148,14 @@ def test_no_plan_samples_more_than_the_reports_have_stated():
     assert round_count > 5
 
 
+def test_a_capture_that_a_fault_corrupts_before_its_report_is_missed():
+    job, faults = build_job(), [build_fault("corrupt_disk", (0,), 7, 7)]
+    camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, lambda: faults)
+    assert camera.count_due_captures(7) == 3
+    # Capture 0 is corrupt. Capture 3 follows the fault, so only a full store explains its absence.
+    assert camera.build_report(0, 4, camera.list_tiles(1, 3), 9).missed_count == 1
+
+
 def test_a_report_with_too_many_ranges_covers_only_the_first_captures():
     job = build_job()
     camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, list)

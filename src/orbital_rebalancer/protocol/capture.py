@@ -100,5 +100,9 @@ class Camera:
             return self.build_report(first_number, (first_number + stop_number) // 2, held, time_s)
         numbers = slice(first_number, stop_number)
         is_absent = ~contains_tiles(tiles, self._tile_ids[numbers])
-        missed_count = int((self._find_missed(numbers, time_s) & is_absent).sum())
+        is_missed = self._find_missed(numbers, time_s)
+        for fault in self._read_faults():
+            if fault.kind == "corrupt_disk" and fault.time_s <= time_s:
+                is_missed |= self._times_s[numbers] < fault.time_s  # if it has damaged the tile
+        missed_count = int((is_missed & is_absent).sum())
         return CaptureReport(self._satellite, stop_number, tiles, missed_count)
