@@ -174,10 +174,12 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         print_message(f"Stopped without reaching the {goal}: {summary['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
     if missing_count := sum(summary["missing_tile_counts"].values()):
-        print_message(
-            f"Incomplete: {missing_count:,} tiles are missing. "
+        advice = (
             "`resume` restores them from the ground archive, or without one from former owners."
         )
+        if has_fixed_duration(summary):
+            advice = "A job with a fixed duration restores no tile after its horizon."
+        print_message(f"Incomplete: {missing_count:,} tiles are missing. {advice}")
         if unverified_count := summary.get("unverified_tile_count"):
             print_message(
                 f"{unverified_count:,} of them may be intact, but their host gave no inventory. "

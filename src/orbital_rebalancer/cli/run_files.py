@@ -79,7 +79,7 @@ def print_verdict(report: dict[str, Any]) -> None:
     if missing_count := report["counts"].get("missing_tile_count"):
         print(
             f"{missing_count:,} tiles are in no verified store. "
-            "`resume` restores them, unless ground.archive is false."
+            "If the run has reached a target, `resume` restores those that have another copy."
         )
     if report["verdict"] == "violated":
         print(f"FAILED: {report['violation_count']:,} violations.")
