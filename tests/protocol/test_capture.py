@@ -148,11 +148,12 @@ def test_no_plan_samples_more_than_the_reports_have_stated():
     assert round_count > 5
 
 
-def test_a_capture_that_a_fault_corrupts_before_its_report_is_missed():
-    job, faults = build_job(), [build_fault("corrupt_disk", (0,), 7, 7)]
+@pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk", "stale_live_disk"])
+def test_a_capture_that_a_fault_destroys_before_its_report_is_missed(kind):
+    job, faults = build_job(), [build_fault(kind, (0,), 7, 7.5)]
     camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, lambda: faults)
     assert camera.count_due_captures(7) == 3
-    # Capture 0 is corrupt. Capture 3 follows the fault, so only a full store explains its absence.
+    # Capture 0 precedes the fault. Only a full store explains the absence of capture 3, after it.
     assert camera.build_report(0, 4, camera.list_tiles(1, 3), 9).missed_count == 1
 
 

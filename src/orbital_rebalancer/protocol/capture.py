@@ -23,6 +23,8 @@ from orbital_rebalancer.records.tiles import list_id_runs
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 
 BLINDING_FAULT_KINDS = (*PROCESS_FAULT_KINDS, "full_disk", "wipe_live_disk", "stale_live_disk")
+DAMAGING_FAULT_KINDS = ("corrupt_disk", *OLD_COPY_FAULT_KINDS)
+"""Kinds that can destroy a stored capture of any age."""
 
 
 class Camera:
@@ -102,7 +104,7 @@ class Camera:
         is_absent = ~contains_tiles(tiles, self._tile_ids[numbers])
         is_missed = self._find_missed(numbers, time_s)
         for fault in self._read_faults():
-            if fault.kind == "corrupt_disk" and fault.time_s <= time_s:
+            if fault.kind in DAMAGING_FAULT_KINDS and fault.time_s <= time_s:
                 is_missed |= self._times_s[numbers] < fault.time_s  # if it has damaged the tile
         missed_count = int((is_missed & is_absent).sum())
         return CaptureReport(self._satellite, stop_number, tiles, missed_count)
