@@ -6,18 +6,28 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.checker.chain import EpochTree
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, EpochTree
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.captures import CaptureRecord, CaptureReport
+from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.log import Commit
 
 
 class CaptureCheck:
     """Has the captures of every fork, by satellite."""
 
-    def __init__(self, record: CaptureRecord, log: LogReplay, tree: EpochTree) -> None:
+    def __init__(
+        self, record: CaptureRecord, log: LogReplay, history: History, tree: EpochTree
+    ) -> None:
+        self._log, self._history = log, history
+        self._first_faults_s: dict[int, float] = {}
+        """By node, the time_s of the first scheduled fault that targets it."""
+        for fault in sorted(history.list_events(FaultInjected), key=lambda event: -event.time_s):
+            self._first_faults_s |= dict.fromkeys(fault.targets, fault.time_s)
         self._record, self._tree, counts = record, tree, record.schedule.label_counts
         self._stops = counts.T.cumsum().reshape(counts.T.shape).T
         self._firsts, self._final_epoch = self._stops - counts, log.head.base_epoch
@@ -41,8 +51,21 @@ class CaptureCheck:
         tiles.remove(bounds for _, report in self._reports[satellite] for bounds in report.tiles)
         return tiles
 
+    def _find_report_time(self, commit: Commit, satellite: int) -> float:
+        """Return the end of the satellite's last REDUCE hop in the epoch of commit."""
+        ends_s = []
+        for plan in self._log.epochs[commit.epoch - 1].plans:
+            hops = plan.schedule.hops[plan.schedule.hops["source"] == satellite]
+            ends_s += hops["end_s"][hops["kind"] == HopKind.REDUCE].tolist()
+        return min(max(ends_s, default=commit.time_s) + TIME_TOLERANCE_S, commit.time_s)
+
+    def _may_have_fault(self, satellite: int, time_s: float) -> bool:
+        """Whether a scheduled fault has struck satellite by time_s, or its record may be lost."""
+        is_in_gap = self._history.has_gap_between(0, len(self._log.epochs))
+        return is_in_gap or self._first_faults_s.get(satellite, np.inf) <= time_s
+
     def check_reports(
-        self, satellite: int, may_skip: bool, may_miss: bool, findings: Findings
+        self, satellite: int, may_skip: bool, has_faults: bool, findings: Findings
     ) -> None:
         """The reports of a fork must cover disjoint numbers, so no tile gets two first owners."""
         scheduled = self._list_scheduled_tiles(satellite)
@@ -65,12 +88,15 @@ class CaptureCheck:
             # A fork that has fallen behind may ask again for tiles that are handed off and deleted.
             is_excused = may_skip or not self._tree.is_ancestor(commit.epoch, self._final_epoch)
             subject = f"epoch {commit.epoch}: satellite {satellite}"
-            is_unexplained = missed_count > 0 and not may_miss
+            report_s = self._find_report_time(commit, satellite)
+            is_unexplained = missed_count > 0 and not (
+                has_faults and self._may_have_fault(satellite, report_s)
+            )
             if is_repeated or find_repeated(tiles) or stop_number <= first_number:
                 message = f"{subject} captures some of {format_tiles(tiles)} for the second time"
                 findings.add_violation("tile-captured-twice", message)
-            elif others.size or stop_number > times_s.searchsorted(commit.time_s, "right"):
-                message = f"{subject} reports captures that are not due by {commit.time_s:g} s"
+            elif others.size or stop_number > times_s.searchsorted(report_s, "right"):
+                message = f"{subject} reports captures that are not due by {report_s:g} s"
                 findings.add_violation("capture-unscheduled", message)
             elif skipped_count < 0 or (skipped_count and not is_excused) or is_unexplained:
                 message = f"{subject} skips {skipped_count} and misses {missed_count} captures"

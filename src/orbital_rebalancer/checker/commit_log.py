@@ -215,6 +215,8 @@ class LogReplay:
             columns.append((refusers, satellite_count))
             holders = [row[0] for row in (*record.returns, *record.unlisted_copies)]
             columns.append((np.array(holders), satellite_count))
+            cameras = np.array([report.satellite for report in record.captures or ()])
+            columns.append((cameras, satellite_count if self.genesis.class_offsets else 0))
             nodes = [hop[1:] for attempt in record.missed_hops for hop in attempt or ()]
             columns.append((np.array(nodes), node_count))
         elif isinstance(record, Lease):

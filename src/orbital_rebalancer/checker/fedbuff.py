@@ -66,16 +66,19 @@ class FedBuffCheck:
         scenario: Scenario,
         log: LogReplay,
         ownership: Ownership,
+        history: History,
         contacts: RecordArray,
         findings: Findings,
     ) -> None:
         self._scenario, self._log, self._ownership = scenario, log, ownership
         self._light_s, self._findings = np.append(contacts["light_s"], 0.0), findings
         self.is_used = scenario.training.is_asynchronous
+        self._has_faults = scenario.faults.has_faults or any(history.fault_events.values())
         self._trainings: dict[Key, _Training] = {}
         self._uplinks: dict[int, tuple[int, int]] = {}
         """By satellite, the base_epoch and the confirmed bytes of its unfinished uplink."""
         self._buffer: list[BufferedUpdate] = []
+        self._arrival_epochs: dict[Key, int] = {}
         for epoch in log.epochs:
             outcome = epoch.commit.exchange if epoch.commit else None
             if epoch.plans[0].schedule.exchange:
@@ -136,6 +139,7 @@ class FedBuffCheck:
     def _add_arrival(self, epoch: Epoch, update: BufferedUpdate, requests: dict[int, int]) -> float:
         """Append update to the buffer, and return when it has arrived."""
         self._buffer.append(update)
+        self._arrival_epochs[update.key] = epoch.number
         subject = f"the update of satellite {update.satellite} from epoch {update.epoch}"
         training, hops = self._trainings.get(update.key), epoch.plans[0].schedule.hops
         hops = hops[(hops["kind"] == HopKind.REDUCE) & (hops["source"] == update.satellite)]
@@ -163,6 +167,12 @@ class FedBuffCheck:
         owned = self._ownership.tiles[update.satellite].seek_commit(epoch.base.base_epoch)
         return format_tiles(absent) if (absent := owned.find_absent(update.ranges)) else ""
 
+    def _has_new_term(self, update: BufferedUpdate, epoch: Epoch) -> bool:
+        """A term keeps its updates in memory, so only a later term can lose one."""
+        log, following = self._log, self._log.plans.get((epoch.number + 1, 0))
+        first = log.plans[self._arrival_epochs[update.key], 0].entry_index
+        return len(set(log.entry_terms[first : following.entry_index if following else None])) > 1
+
     def _apply_discards(self, epoch: Epoch, outcome: ExchangeOutcome) -> None:
         """An update may be discarded only for a true reason. _check_step finds omitted discards."""
         reasons, kept, tiles = {row[:2]: row[2] for row in outcome.discards}, [], TileSet()
@@ -177,7 +187,7 @@ class FedBuffCheck:
                 case "buffer":
                     is_justified = bool(tiles.find_present(update.ranges))
                 case "lost":
-                    is_justified = bool(update.file)
+                    is_justified = bool(update.file) and self._has_new_term(update, epoch)
             if not is_justified:
                 phrase = f"the update of satellite {update.satellite} is discarded without a cause"
                 self._report("wrong-buffer", epoch, phrase)
@@ -251,10 +261,12 @@ class FedBuffCheck:
     def bound_trainings(self, trainings: RecordArray) -> RecordArray:
         """End a TRAINED row with its epoch, if a later fault may have interrupted it.
 
-        Only an update that has arrived shows that none has.
+        Only an update that has arrived, or a job without faults, shows that none has.
         """
-        trainings = trainings.copy() if self._trainings else trainings
-        for row in trainings if self._trainings else ():
+        if not (self._trainings and self._has_faults):
+            return trainings
+        trainings = trainings.copy()
+        for row in trainings:
             training = self._trainings.get((int(row["satellite"]), int(row["epoch"])))
             if training is not None and training.update is None:
                 deadline_s = self._log.epochs[row["epoch"] - 1].plans[0].schedule.deadline_s
@@ -322,10 +334,11 @@ class FedBuffCheck:
         """Whatever the log takes as delivered or trained has its event."""
         number, exchange = epoch.number, epoch.plans[0].schedule.exchange
         outcome = (epoch.commit.exchange if epoch.commit else None) or ExchangeOutcome()
-        senders, min_byte_count = (
-            {item.satellite for item in outcome.arrivals},
-            epoch.count_update_bytes(),
-        )
+        min_byte_counts = {
+            item.satellite: self._log.epochs[arrived.base_epoch - 1].count_update_bytes()
+            for item in outcome.arrivals
+            if (arrived := self._trainings.get(item.key))
+        }
         for satellite, _, first, stop, _, _ in exchange.sessions.tolist() if exchange else ():
             subject, has_gap = (
                 f"epoch {number}: satellite {satellite}",
@@ -339,7 +352,7 @@ class FedBuffCheck:
             if satellite in outcome.confirmed and stop - first not in slices:
                 message = f"{subject} confirms a slice of {stop - first} bytes that was not sent"
                 findings.add_missing_evidence("causality", message, history.has_gap(None, number))
-            if satellite in senders and max(updates, default=0) < min_byte_count:
+            if max(updates, default=0) < min_byte_counts.get(satellite, 0):
                 message = f"{subject} has an update in the buffer, but no message carried it"
                 findings.add_missing_evidence("contribution-not-sent", message, has_gap)
             training = self._trainings.get((satellite, number))

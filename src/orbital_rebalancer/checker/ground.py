@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 
@@ -135,6 +136,11 @@ class GroundCheck:
             report("tile-trained-twice", f"{subject} twice on {format_tiles(repeated)}")
         if (count := count_tiles(event.ranges)) > (limit := ground_round.sample_counts.sum()):
             report("training-too-fast", f"{subject} on {count} tiles in the time of {limit}")
+        if not epoch.plans[0].schedule.get_recipe().replay_share:  # which may fill any quota
+            tiles, classes = TileSet(event.ranges), list(pairwise(self._log.class_offsets))
+            planned = np.flatnonzero(ground_round.sample_counts).tolist()
+            if uncovered := [key for key in planned if not tiles.find_present([classes[key]])]:
+                report("class-not-covered", f"{subject} on no tile of the classes {uncovered}")
         base = epoch.base.round_count, epoch.spec.broadcast_hash if epoch.spec else 0
         if (event.model_version, event.model_hash) != base:
             report("wrong-base-model", f"{subject} from another model than version {base[0]}")

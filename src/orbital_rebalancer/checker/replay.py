@@ -87,11 +87,11 @@ class Replay:
         self._history = history
         self._findings = findings
         record = world.captures
-        self._captures = CaptureCheck(record, log, ownership.tree) if record else None
+        self._captures = CaptureCheck(record, log, history, ownership.tree) if record else None
         _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
         self._spool, self._max_worker_count = spool, max_worker_count
         self._rates = rates = RecordedRates(log, history)
-        self._fedbuff = fedbuff = FedBuffCheck(scenario, log, ownership, contacts, findings)
+        self._fedbuff = FedBuffCheck(scenario, log, ownership, history, contacts, findings)
         self._windows = WindowCheck(
             scenario,
             world,
@@ -100,7 +100,7 @@ class Replay:
             ownership.handoffs,
             history,
             rates,
-            fedbuff,
+            self._fedbuff,
             spool,
             findings,
         )
