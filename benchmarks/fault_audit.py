@@ -88,6 +88,8 @@ class Audit:
         """Of the committed chain."""
         self._versions: list[ModelVersion] = []
         self._checkpoints: list[tuple[Checkpoint, Link]] = []
+        self._state_names: dict[int, str] = {}
+        """By its round count, the state file of each version."""
         self._first_lease_s = np.inf
         self.destroyed: dict[int, set[int]] = defaultdict(set)
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
@@ -120,10 +122,12 @@ class Audit:
             self._initial_owners = owners = satellites.repeat(counts.T.ravel())
             self._links[digest] = Link(record, owners, np.zeros(len(owners), bool))
             self._head_hash, self._has_archive = digest, record.has_archive
+            self._state_names[0] = record.files.state
         elif isinstance(record, Delivery):
             self._advance_head(record.previous_hash)
             for checkpoint in record.checkpoints:
                 self._versions.append(checkpoint.model)
+                self._state_names[checkpoint.round_count] = checkpoint.model.files.state
                 self._checkpoints.append((checkpoint, self._links[self._head_hash]))
         elif isinstance(record, Lease) and record.is_rescue:
             self.counts["rescuer_count"] += 1
@@ -160,6 +164,8 @@ class Audit:
         if outcome := commit.get_round():
             checksum = int(outcome.contributions["checksum"].sum())
             link = link._replace(round_count=link.round_count + 1, checksum=checksum)
+        if commit.model:
+            self._state_names[link.round_count] = commit.model.files.state
         for data in self._read_tensor_copies(commit.model.files.update) if commit.model else ():
             tensors = safetensors.numpy.load(data)  # a later round deletes this file
             actual = compute_sum_checksum(tensors), tensors["header"][0]
@@ -333,7 +339,8 @@ class Audit:
             inputs[event["update_checksum"]].add(tuple(event["before"]))
             outputs[event["update_checksum"]].add(tuple(event["after"]))
         for commit in filter(Commit.get_round, self.commits):
-            previous = self._links[commit.previous_hash].checksum
+            link = self._links[commit.previous_hash]
+            previous = link.checksum
             checksum = int(commit.get_round().contributions["checksum"].sum())
             self.require_valid(outputs[checksum], "P3 step is recorded", commit.epoch)
             self.require_valid(
@@ -343,6 +350,8 @@ class Audit:
                 self.require_valid(
                     inputs[checksum] & outputs[previous], "P3 step input", commit.epoch
                 )
+            elif previous is None and inputs[checksum]:
+                self._audit_first_step(link, inputs[checksum], commit.epoch, events)
         sources = {(event["data_hash"], event["source_hash"]) for event in events["ModelEncoded"]}
         for checkpoint, link in self._checkpoints:
             expected = {(checkpoint.data_hash, state[-1]) for state in outputs[link.checksum]}
@@ -350,6 +359,16 @@ class Audit:
                 expected & sources or not expected
             )
             self.require_valid(is_valid, "P2 checkpoint source", checkpoint.model.version)
+
+    def _audit_first_step(self, link: Link, inputs: set[Any], epoch: int, events: Events) -> None:
+        """After a lease or a rescue, the step starts from its chain's version, rounded or not."""
+        name = self._state_names.get(link.round_count)
+        digests = (event["digest"] for event in events["StateStored"] if event["name"] == name)
+        if hashes := {value for digest in digests for value in digest[-2:]}:
+            encodings = events["ModelEncoded"]
+            hashes |= {item["decoded_hash"] for item in encodings if item["source_hash"] in hashes}
+            is_valid = any(state[-2] in hashes for state in inputs)
+            self.require_valid(is_valid, "P3 first step input", epoch)
 
     def _audit_batteries(self, events: Events, summary: dict[str, Any]) -> None:
         """After the first lease the log's levels are estimates, so the gauges are compared."""

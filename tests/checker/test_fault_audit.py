@@ -1,11 +1,14 @@
-"""The fault check's own audit of the stores, in benchmarks/."""
+"""The fault check's own audit of the stores and the steps, in benchmarks/."""
 
 import importlib
 import shutil
+from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
+from orbit_support import build_fault, build_mesh_job, run_job
 
 from orbital_rebalancer.records.history import Stored
 from orbital_rebalancer.records.store import (
@@ -54,3 +57,20 @@ def test_released_tile_of_a_salvaged_segment_is_not_held(audit, run, tmp_path):
         journal.append(salvage, TilesRemoved([(tile_id, tile_id + 1)]), must_sync=True)
     assert audit.audit_stopped_job() == 1
     assert audit.violations[0].startswith("P1 owner holds its tiles")
+
+
+def test_first_steps_of_a_lease_and_a_rescue_start_from_their_versions(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    job = build_mesh_job(tmp_path, **{"planner.policy": "none"})
+    cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
+    audit, events = importlib.import_module("fault_audit").Audit([]), defaultdict(list)
+    for entry in cluster.log.read_entries():
+        audit.add_entry(entry.payload)
+    for event in msgspec.to_builtins(cluster.events):
+        events[event["event"]].append(event)
+    audit._audit_steps(events)
+    assert (audit.violations, audit.counts["P3 first step input"]) == ([], 2)
+    for event in events["Stepped"]:
+        event["before"] = (*event["before"][:2], 0, 0)
+    audit._audit_steps(events)
+    assert sum(item.startswith("P3 first step input") for item in audit.violations) == 2

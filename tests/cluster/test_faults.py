@@ -14,10 +14,12 @@ from cluster_support import (
     list_commits,
     list_events,
     read_epochs,
+    read_records,
     write_faults,
 )
 
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.faults import (
     FAULT_KINDS,
@@ -55,6 +57,25 @@ def test_cluster_recovers_from_fault(start_run, tmp_path, kind, aggregator):
     if kind == "corrupt_disk":
         recoveries = list_events(summary, "Recovered")
         assert {event.satellite for event in recoveries if event.has_bad_tiles} == {0, 1}
+    assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
+
+
+@pytest.mark.parametrize(
+    "kind", [kind for kind in FAULT_KINDS if kind not in ("partition", "link_drop")]
+)
+def test_job_recovers_from_fault_of_the_leader_that_auto_chooses(start_launcher, tmp_path, kind):
+    """If sat0 leads, its outage causes a succession instead of silencing it."""
+    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])
+    options = ["--engine", "in-process", *build_options(settings | {"training.aggregator": "auto"})]
+    directory = tmp_path / "run"
+    summary = start_launcher(directory, "run", SCENARIO, *options, "--output", directory).wait()
+    assert summary["fault_count"] == len(FAULT_ROWS[kind])
+    causes = {record.cause for record in read_records(directory, Succession)}
+    has_outage = summary["silenced_count"] > 0 or bool(causes - {"lease", "handover"})
+    assert has_outage == (kind not in LIVE_DISK_FAULT_KINDS)
+    has_returns = any(commit.returns for commit in read_records(directory, Commit))
+    if (kind, "rescue" in causes) != ("stale_disk", True):  # A rescue abandons the undone handoffs.
+        assert (summary["restored_tile_count"] > 0 or has_returns) == (kind in LOSSY_KINDS)
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
 

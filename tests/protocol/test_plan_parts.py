@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
@@ -5,6 +7,7 @@ import pytest
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.lookahead import prepare_epoch
 from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Tag
+from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import (
     NODE_ROW,
     build_parts,
@@ -12,6 +15,7 @@ from orbital_rebalancer.protocol.plan_parts import (
     list_hops,
     read_first_part,
 )
+from orbital_rebalancer.protocol.retention import select_owned
 from orbital_rebalancer.records.arrays import DISPATCH, FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.simulation.jobs import JOB_OVERRIDES, build_custom_job
@@ -70,6 +74,23 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
         assert part.sample_counts == schedule.sample_counts[satellite].tolist()
         assert part.level_wh == committed.levels_wh[satellite]
         assert part.owned == [], "no tile has changed its owner yet"
+
+
+def test_each_part_has_the_tiles_that_its_satellite_owns_after_handoffs(prepared):
+    committed, plan, schedule = prepared.committed, prepared.plan, prepared.plan.schedule
+    initial_ranges = compute_initial_ranges(committed.ownership.counts[0])
+    targets = schedule.transfers["target"][plan.shipments["transfer"]]
+    ownership = committed.ownership.assign_ranges(plan.shipments, targets, False)
+    committed = replace(committed, ownership=ownership)
+    parts = build_parts(plan, committed, committed.ledger.add_plan(plan), committed.levels_wh)
+    hops = (hop for hop in list_hops(schedule.hops) if hop.kind == HopKind.BROADCAST)
+    uplinks = [hop for hop in hops if hop.source >= len(committed.silent)]
+    owners, offsets = ownership.owners.repeat(np.diff(ownership.bounds)), ownership.class_offsets
+    for satellite, message in deliver_parts(parts, np.zeros(8, np.uint8), uplinks, 0):
+        rows = read_first_part(message.parts).owned
+        owned = select_owned(rows, initial_ranges[satellite], offsets.tolist())
+        tile_ids = [tile_id for row in owned for tile_id in range(*row)]
+        assert tile_ids == np.flatnonzero(owners == satellite).tolist()
 
 
 def test_cycle_of_down_hops_is_rejected(prepared):

@@ -3,9 +3,9 @@
 from pathlib import Path
 
 from cli_runner import run_command, run_json_command
-from cluster_support import build_options, read_records, write_faults
+from cluster_support import build_options, list_events, read_records, write_faults
 
-from orbital_rebalancer.records.log import Succession
+from orbital_rebalancer.records.log import Commit, Genesis, Succession
 
 SCENARIO = Path(__file__).parents[2] / "examples" / "orbit.toml"
 SETTINGS = {
@@ -39,6 +39,12 @@ def test_twice_the_need_survives_a_leader_that_never_returns(tmp_path):
     assert summary["reached_target"]
     assert summary["fault_count"] == 1
     # The lost leader counts as silent only if a later plan addresses it.
+    (fault,) = list_events(summary, "FaultInjected")
+    (leader,) = fault.targets
+    names = read_records(tmp_path / "run", Genesis)[0].node_names
+    assert summary["silent_satellites"] in ([], [names[leader]])
+    last_commit = read_records(tmp_path / "run", Commit)[-1]
+    assert last_commit.leader != leader and not last_commit.reported[leader]
     _, *successions = read_records(tmp_path / "run", Succession)
     assert any(succession.cause != "handover" for succession in successions)
     assert summary["energy_wh"] + summary["energy_after_target_wh"] <= budget_wh

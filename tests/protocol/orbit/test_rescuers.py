@@ -24,9 +24,11 @@ from protocol.orbit.test_failed_leaders import (
 )
 
 from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit import lease_manager, tenure
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
+from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainResolver
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.log import Commit, Lease, Succession
@@ -226,3 +228,16 @@ def test_checker_rejects_a_rescuer_that_starts_from_an_uncommitted_entry(job, mo
     while cluster.run_step():
         pass
     assert "leader-without-lease" in get_violation_codes(cluster)
+
+
+@pytest.mark.parametrize("is_rescuer", [False, True])
+def test_check_finds_a_first_step_from_another_model(job, monkeypatch, is_rescuer):
+    @wrap_function(monkeypatch, ModelServer, "_restart_optimizer")
+    def restart_from_other_model(original, self, state, round_count):
+        if bool(round_count) == is_rescuer and not isinstance(self, VersionStore):
+            state = state | {"parameters": state["parameters"] / 2}
+        original(self, state, round_count)
+
+    cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
+    assert [item.cause for item in list_committed(cluster, Succession)] == ["lease", "rescue"]
+    assert get_violation_codes(cluster) == {"wrong-broadcast", "wrong-server-step"}
