@@ -18,3 +18,13 @@ None without errors.
 ## Test
 `test_bad_sector_costs_only_its_tiles` in `tests/storage/test_damaged_store.py`; the simulator's `bad_sector`; and the
 fault check's `read_sectors`.
+
+Initial tiles are now references, so the reproduction on a failing block device was repeated with two other files. Every
+command exits 0, `check` passes and no tile stays missing:
+
+| File | Offsets | Restored tiles |
+|---|---|---|
+| A segment of moved tiles, after their handoff | 0 and 4,096 | 6 and 6 |
+| The references in `segment-0.tiles` | 0 and 4,096 | 512 and 488 |
+
+A reference has 8 bytes, so one sector holds 512. Without an archive, one bad sector loses that many tiles.

@@ -14,4 +14,7 @@ All three go through `write_record` and `read_record` of `datasets/cache.py`, wh
 The segments of an existing cache are rendered once more.
 
 ## Test
-`tests/runs/test_cached_records.py`.
+The cache no longer has segments or their manifest: each run computes the checksum sums with its references.
+`test_changed_digits_in_the_cache_change_no_result` in `tests/runs/test_cached_records.py` flips bits in the cached
+forecast and pilot, and requires the same verdict and model. For the files that runs share,
+`test_damage_that_keeps_the_size_and_time_does_not_reach_later_runs` in `tests/datasets/test_cache.py` does the like.

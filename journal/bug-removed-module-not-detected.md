@@ -14,4 +14,6 @@ A removed or added module is a change. Format 1 recorded no modules, so none cou
 Installing a helper module as a package in the middle of a run counts as its removal.
 
 ## Test
-`test_removed_or_added_module_is_refused` in `tests/runs/test_input_identity.py`.
+A run now stores its modules, so `resume` continues with the stored one instead of refusing.
+`test_removed_module_is_still_imported_and_an_added_one_is_not` in `tests/runs/test_input_identity.py` requires that the
+deleted module's code runs again, and that an added module's does not.

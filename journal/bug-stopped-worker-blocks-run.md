@@ -11,4 +11,6 @@
   result.
 - **Cost:** none for a result that arrives within 1 s. A worker in an endless loop is not ended, because an
   item such as a calibration run has no bound on its CPU time.
-- **Test:** `tests/base/test_parallel.py`.
+- **Test:** `test_stopped_worker_is_continued` and `test_deadlocked_worker_raises_and_is_killed` in
+  `tests/base/test_parallel.py`. They replace the reproduction, whose workers wrote cached segments that no longer
+  exist, and cover the class that all workers use.

@@ -20,3 +20,6 @@ If the newest account is unreadable, the satellite continues as after an old dis
 ## Test
 `test_bad_journal_sector_costs_no_tile` and `test_journal_with_an_unwritable_sector_is_replaced` in
 `tests/storage/test_damaged_store.py`.
+
+The journal grows more slowly now, so the reproduction on a failing block device was repeated with a first run of 1,000 s
+instead of 250 s. In 43 further rounds no satellite is silent, no tile is missing, and `check` passes.
