@@ -12,5 +12,6 @@
 - **Cost:** none for a result that arrives within 1 s. A worker in an endless loop is not ended, because an
   item such as a calibration run has no bound on its CPU time.
 - **Test:** `test_stopped_worker_is_continued` and `test_deadlocked_worker_raises_and_is_killed` in
-  `tests/base/test_parallel.py`. They replace the reproduction, whose workers wrote cached segments that no longer
-  exist, and cover the class that all workers use.
+  `tests/base/test_parallel.py`. They cover the class that all workers use. Workers now write references instead of
+  cached segments, and only for millions of tiles. With 9.6 million, the reproduction's stopped worker is continued and
+  the run ends at its horizon.

@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from orbital_rebalancer.protocol import start_decision
+from orbital_rebalancer.records.log import Continuation, decode_log_record
 from orbital_rebalancer.records.log_head import LogHead
 from orbital_rebalancer.runs import host_start, start_reader, stopped_log, stopping_limits
 from orbital_rebalancer.runtime import log_monitor
-from orbital_rebalancer.simulation.starts import actions, launcher, scheduler
+from orbital_rebalancer.simulation.starts import actions, launcher, oracle, scheduler
 from orbital_rebalancer.simulation.starts.seed import (
     FIRST_START_SEED,
     REAL_SEED_STRIDE,
@@ -50,6 +51,23 @@ def test_reopening_is_one_unique_entry(seed):
     command = [sys.executable, "-m", "orbital_rebalancer.simulation", "--seeds", seed]
     process = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert "1 of 1 seeds passed" in process.stdout, process.stdout + process.stderr
+
+
+def test_continuation_holds_its_limits_and_a_unique_leader_id(monkeypatch):
+    """Unlike the two seeds above, this does not depend on the simulator's random draws."""
+    original, continuations = oracle.Oracle._observe_append, []
+
+    def observe_append(self, entries):
+        if isinstance(record := decode_log_record(entries[-1].payload), Continuation):
+            continuations.append((seed, record))
+        original(self, entries)
+
+    monkeypatch.setattr(oracle.Oracle, "_observe_append", observe_append)
+    for seed in RECORDED_SEEDS[:30]:
+        run_start_seed(seed)
+    assert any(record.limits for _, record in continuations)
+    leader_ids = {(seed, record.leader_id) for seed, record in continuations if record.leader_id}
+    assert len(leader_ids) == len(continuations)
 
 
 def test_seed_replays_exactly():
