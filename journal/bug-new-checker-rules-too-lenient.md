@@ -16,6 +16,10 @@ An independent review of the streaming checker edited recorded runs, or seeded b
 The review found no rule that the windows of epochs had cut. `tests/checker/test_windows.py` compares one window with
 one window per epoch.
 
+The stricter rules report nothing in the first 150 simulator seeds each of capture, FedBuff and the ground. Capture seed
+12000139 fails with or without them, which is an open bug: satellite 3 holds 24 tiles in a store for 24, and owns 11
+missing ones. The ground plans their restoration in vain until the horizon.
+
 ## What is still lenient
 - Once a store was full or damaged, all skipped captures of its satellite are excused, also earlier ones. After one fault
   of a satellite, all its later misses are. Store events have no mission time.
