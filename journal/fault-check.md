@@ -513,3 +513,8 @@ and 2,000 new simulator seeds passed too.
 
 On commit ebdc7c2, all 25 cases passed the audit on one machine, with 24 satellites and a leader in orbit. The check was not repeated on several machines.
 Of 10,000 new simulator seeds, two failed with [one cause](bug-journal-repair-removes-new-copy.md). After its fix, 4,000 storage seeds passed, those two among them.
+
+## With sparse plans and log compaction
+
+On commit 1d097019, all 26 cases passed the audit on one busy machine, with 24 satellites and a leader in orbit. Ten of them have the verdict
+`incomplete`. Four had a rescue, which no earlier run of the check had exercised.
