@@ -119,3 +119,15 @@ def test_restored_log_stays_trimmed(hosts, tmp_path):
         assert hosts[1].read_terms() == mirror.read_terms()
     assert hosts[0].count_stored_entries() == 4 + 6
     assert read_payloads(hosts[1]) == PAYLOADS
+
+
+def test_archive_stays_valid_if_a_restored_log_lacks_a_term_without_entries(hosts, tmp_path):
+    copy_log(hosts[0], tmp_path / "mirror")
+    hosts[1].acquire_term(4, "a standby that the mirror has missed")
+    archive_on_hosts(hosts, [1], len(PAYLOADS))
+    assert hosts[0].archive_log(b"record", len(PAYLOADS))
+    with closing(SqliteLog(tmp_path / "mirror")) as mirror:
+        hosts[0].restore_log(mirror, b"record")
+    hosts[0].append(hosts[0].acquire_term(4, "the next leader"), len(PAYLOADS), b"next")
+    archive_on_hosts(hosts, [1], len(PAYLOADS) + 1)
+    assert hosts[1].get_archive_length() == len(PAYLOADS) + 1

@@ -61,7 +61,8 @@ def archive_entries(log: EtcdLog, host_index: int, host_count: int, length: int)
 def _extend_archive(log: EtcdLog, length: int) -> None:
     assert log.archive_path is not None
     log.archive_path.parent.mkdir(exist_ok=True)
-    copy_log(log, log.archive_path, length)
+    # A log that host 0 restores from its mirror may lack a term without entries, and reuse it.
+    copy_log(log, log.archive_path, length, has_open_terms=False)
 
 
 def exchange_entries(log: EtcdLog, host_index: int) -> None:

@@ -110,11 +110,14 @@ class SqliteLog:
     def get_length(self) -> int:
         return int(self._query_rows("SELECT coalesce(max(entry_index) + 1, 0) FROM entries")[0][0])
 
-    def import_log(self, source: CommitLog, max_length: int | None = None) -> None:
+    def import_log(
+        self, source: CommitLog, max_length: int | None = None, has_open_terms: bool = True
+    ) -> None:
         """Add what `source` holds beyond this log, up to `max_length` entries.
 
         This log must be a prefix of `source`, and stays one at every instant. No transaction waits
-        for `source`, and several processes may import at once.
+        for `source`, and several processes may import at once. Unless `has_open_terms`, terms that
+        begin after the last entry are left out.
         """
         own_terms, own_length = self.read_terms(), self.get_length()  # before source is read
         length = source.get_length()
@@ -131,7 +134,7 @@ class SqliteLog:
         entries = islice(source.read_entries(own_length), length - own_length)
         while batch := list(islice(entries, _IMPORT_BATCH_SIZE)):
             self._run_in_transaction(partial(self._insert_missing, terms[: batch[-1].term], batch))
-        terms = [record for record in terms if record.first_index <= length]
+        terms = [record for record in terms if record.first_index < length + has_open_terms]
         if len(terms) > self.get_leadership().term:
             self._run_in_transaction(partial(self._insert_missing, terms, []))
 
@@ -227,7 +230,12 @@ class SqliteLog:
             waited_s += _RETRY_INTERVAL_S
 
 
-def copy_log(source: CommitLog, sqlite_path: Path | str, max_length: int | None = None) -> None:
+def copy_log(
+    source: CommitLog,
+    sqlite_path: Path | str,
+    max_length: int | None = None,
+    has_open_terms: bool = True,
+) -> None:
     """Copy up to `max_length` entries of `source` to a SQLite log, or extend an earlier copy.
 
     An interrupted call leaves at least the earlier copy, or no file at sqlite_path. Several
@@ -236,21 +244,23 @@ def copy_log(source: CommitLog, sqlite_path: Path | str, max_length: int | None 
     if not (path := Path(sqlite_path)).exists():
         with lock_file(lock_path := path.with_name(f".{path.name}.lock")):
             if is_creator := not path.exists():
-                _create_copy(source, path, max_length)
+                _create_copy(source, path, max_length, has_open_terms)
             lock_path.unlink(missing_ok=True)  # Any later holder finds that path exists.
         if is_creator:
             return
     with closing(SqliteLog(path)) as destination:
-        destination.import_log(source, max_length)
+        destination.import_log(source, max_length, has_open_terms)
 
 
-def _create_copy(source: CommitLog, path: Path, max_length: int | None) -> None:
+def _create_copy(
+    source: CommitLog, path: Path, max_length: int | None, has_open_terms: bool
+) -> None:
     written_path = path.with_name(f".{path.name}.partial")
     # SQLite would apply the WAL of a deleted log to the renamed file.
     for stem, suffix in product((path, written_path), ("", "-wal", "-shm")):
         Path(f"{stem}{suffix}").unlink(missing_ok=True)
     with closing(SqliteLog(written_path)) as destination:
-        destination.import_log(source, max_length)
+        destination.import_log(source, max_length, has_open_terms)
     if Path(f"{written_path}-wal").exists():  # close does not report a failed checkpoint
         raise LogUnwritableError(f"cannot write the commit log {path}. {_WRITE_ADVICE}")
     written_path.replace(path)

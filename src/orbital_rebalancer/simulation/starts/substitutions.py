@@ -185,8 +185,10 @@ def _open_log_file(directory: Any, on_damage: object = None, first_index: int = 
     return contextlib.nullcontext((iter(content.entries[first_index:]), content.terms))
 
 
-def _copy_log(source: CommitLog, path: MemoryPath, max_length: int | None = None) -> None:
-    MemorySqliteLog(path).import_log(source, max_length)
+def _copy_log(
+    source: CommitLog, path: MemoryPath, max_length: int | None = None, has_open_terms: bool = True
+) -> None:
+    MemorySqliteLog(path).import_log(source, max_length, has_open_terms)
 
 
 def _read_json(path: MemoryPath) -> Any:
