@@ -48,6 +48,7 @@ from orbital_rebalancer.simulation.starts.site import (
 from orbital_rebalancer.simulation.starts.workloads import record_job
 from orbital_rebalancer.storage.commit_log import LogEntry
 from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.storage.run_registry import read_deleted_head
 
 IDENTITY_FILE, SCENARIO_FILE = "run.json", "scenario.toml"
 SUMMARY_FILE, LOG_FILE = "summary.json", "commit-log.sqlite"
@@ -265,6 +266,7 @@ class Oracle:
         process, entries = self._site.process, self.read_entries(path.directory)
         if path.machine.index > 0:
             is_over = process.command.kind == "finish" or self._has_finished_since(process, entries)
+            is_over = is_over or self._is_restoring_finished_log(path.directory)
             self._require(is_over, "summary", "a host publishes although the job is open")
             return
         self._verify_membership(process, entries)
@@ -274,6 +276,12 @@ class Oracle:
         is_logged = is_logged and hash_payload(published[-1].payload) == head.head_hash
         self._require(is_logged, "summary", "the summary is not that of the log")
         self._require(find_outcome(published), "summary", "the summarized log has not finished")
+
+    def _is_restoring_finished_log(self, directory: Directory) -> bool:
+        """Until a restoration is complete, self.logs has the entries that the user has deleted."""
+        log_id = get_identity_field(directory, "log_id")
+        head = read_deleted_head(EtcdLog((), log_id, is_log_id=True))
+        return head is not None and head.outcome is not None
 
     def _has_finished_since(self, process: CommandProcess, entries: list[Entry]) -> bool:
         first = sum(entry.step < process.start_step for entry in entries)
