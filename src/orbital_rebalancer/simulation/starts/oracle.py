@@ -280,6 +280,8 @@ class Oracle:
     def _is_restoring_finished_log(self, directory: Directory) -> bool:
         """Until a restoration is complete, self.logs has the entries that the user has deleted."""
         log_id = get_identity_field(directory, "log_id")
+        if log_id not in self.unprotected_log_ids:
+            return False
         head = read_deleted_head(EtcdLog((), log_id, is_log_id=True))
         return head is not None and head.outcome is not None
 
