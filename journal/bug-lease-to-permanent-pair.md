@@ -65,3 +65,16 @@ and by 1.09 in `sparse` on seed 1. In the case of 1.69, the cost model takes sat
 Only scheduling the candidates could end that. [Roll-outs](roll-outs.md) have since done so, and replaced the verification above.
 
 **Tests.** `tests/planning/test_verification.py`.
+
+## With roll-outs and growing kernels
+
+These are the seconds to the target at commit 1d097019. The ResNet-18 is that of `benchmarks/plain_resnet18.py`.
+
+| Model | Policy | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|---|
+| ResNet-18 | `none` | 23,933 | 36,532 | 32,373 |
+| | `planned` | 23,933 | **70,748** | 36,074 |
+
+With `conv_net`, both policies run the same job and reach the target on all three seeds, in a geometric mean of 10,657 s.
+So `planned` reaches every target, but its move of 712 tiles on seed 1 nearly doubles the time. That loss was not traced.
+The verdict of `check` on that one run was not recorded, because the source was updated while its grid ran. All other runs passed.
