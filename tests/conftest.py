@@ -18,6 +18,7 @@ SLOW_FILES = (
     "test_docs.py",
     "test_calibrate.py",
     "test_failed_leaders.py",
+    "test_stopped_stations.py",
 )
 SLOW_DIRECTORIES = (
     "compatibility",

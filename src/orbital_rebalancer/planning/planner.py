@@ -328,7 +328,8 @@ class Planner:
                     snapshot, state, draft, packed
                 )
         elif len(packed.transfers) == 0 and len(draft.hops) == len(draft.forest.hops):
-            targets = snapshot.open_transfers.rows["target"]
+            # An unconfirmed satellite gets no probe, and the next round may need its tiles.
+            targets = np.append(snapshot.open_transfers.rows["target"], snapshot.unconfirmed)
             is_poll = has_unreported_captures(self, snapshot, draft.forest.members)
             if not (is_poll or awaits_release or np.isin(targets, draft.forest.members).any()):
                 draft = draft._replace(hops=draft.hops[:0])  # No probe or receipt needs a plan.
