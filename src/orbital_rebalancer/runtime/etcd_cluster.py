@@ -116,8 +116,11 @@ def find_free_addresses() -> tuple[MemberAddress, ...]:
     """Return loopback addresses whose ports are free and below Linux's ephemeral range."""
     port_count = MEMBER_COUNT * PORTS_PER_MEMBER
     for first_port in random.SystemRandom().sample(range(20000, 32000, port_count), 100):
-        with suppress(OSError):
+        with suppress(OSError), socket.socket(socket.AF_UNIX) as reservation:
+            # The members bind later, so this name keeps other processes out until this one exits.
+            reservation.bind(f"\0orbital-rebalancer-ports-{first_port}")
             for port in range(first_port, first_port + port_count):
                 socket.create_server(("127.0.0.1", port)).close()
+            reservation.detach()
             return build_loopback_addresses(first_port)
     raise LogUnavailableError(f"found no {port_count} consecutive free ports on loopback")
