@@ -77,4 +77,4 @@ These are the seconds to the target at commit 1d097019. The ResNet-18 is that of
 
 With `conv_net`, both policies run the same job and reach the target on all three seeds, in a geometric mean of 10,657 s.
 So `planned` reaches every target, but its move of 712 tiles on seed 1 nearly doubles the time. That loss was not traced.
-The verdict of `check` on that one run was not recorded, because the source was updated while its grid ran. All other runs passed.
+Every run passed `check`. That one was repeated for its verdict at bd051f14, with the same result.
