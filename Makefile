@@ -1,20 +1,25 @@
 PYTHON ?= python3
 BIN := .venv/bin
 JOBS ?= auto
-FAST_TESTS := $(addprefix tests/,base records scenario constellation execution golden) \
-	$(patsubst %,tests/protocol/test_%.py,admission guards ownership plan_parts stopping)
-ETCD_TESTS := tests/runtime/test_etcd_*.py tests/cli/test_etcd_command.py tests/storage/test_commit_log.py
+# A test on real processes keeps several cores busy, and some detect failures by timeouts.
+MAX_JOBS ?= 18
+ETCD_TESTS := tests/etcd tests/cli/test_etcd_command.py tests/storage/test_commit_log.py
 
-.PHONY: run test test-fast test-etcd lint lock
+.PHONY: run test test-pure test-simulated test-processes test-etcd lint docs lock
 
 run: .venv/.runtime
 	$(BIN)/orbital-rebalancer run --variant split_mesh --check
 
 test: .venv/.development
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 18 -q
+	$(BIN)/pytest -n $(JOBS) --maxprocesses $(MAX_JOBS) -q
 
-test-fast: .venv/.development
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(FAST_TESTS)
+test-pure test-simulated: test-%: .venv/.development
+	$(BIN)/pytest -n $(JOBS) -q -m $*
+
+test-fast: test-pure
+
+test-processes: .venv/.development
+	$(BIN)/pytest -n $(JOBS) --maxprocesses $(MAX_JOBS) -q -m processes
 
 test-etcd: .venv/.development
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(ETCD_TESTS)
@@ -24,6 +29,9 @@ lint: .venv/.development
 	$(BIN)/ruff check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+docs: .venv/.runtime
+	$(BIN)/python docs/tools/generate_reference.py
 
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile -q --python-version 3.11 --no-header --no-annotate pyproject.toml \

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 

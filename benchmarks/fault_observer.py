@@ -53,7 +53,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_name")
     parser.add_argument("endpoints", nargs="+")
-    parser.add_argument("--payloads", action="store_true", help="include them, for fault_audit.py")
+    parser.add_argument("--payloads", action="store_true", help="include them, for host_audit.py")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as key_directory:
         secret = read_secret()

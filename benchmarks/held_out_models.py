@@ -30,7 +30,7 @@ def build_separable(class_count: int, band_count: int) -> nn.Module:
 
 
 class Attention(nn.Module):
-    """A convolutional stem and two stock transformer layers."""
+    """A convolutional stem and two standard transformer layers."""
 
     def __init__(self, class_count: int, band_count: int) -> None:
         super().__init__()

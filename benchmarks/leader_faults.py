@@ -11,13 +11,13 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-from fault_runs import parse_case_arguments, start_command
+from fault_check.commands import parse_case_arguments, start_command
 
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.chain import ChainResolver
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.results.log_reader import read_genesis
 
 CASES = ("leader", "leader_and_standbys", "paused", "stations", "partition")
 PERMANENT_S = 1e7

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from orbital_rebalancer.records.log import Commit, Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_guard import read_stored_payloads
+from orbital_rebalancer.results.log_guard import read_stored_payloads
 
 
 def main():

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from orbital_rebalancer.base.parallel import call_in_worker
+from orbital_rebalancer.base.processes.parallel import call_in_worker
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.placement import place_tiles

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.files import publish_file
-from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
+from orbital_rebalancer.base.processes.parallel import get_core_count, map_in_workers
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE

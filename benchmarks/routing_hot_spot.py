@@ -9,7 +9,7 @@ import numpy as np
 from routing_instances import Instance, apply_transfers
 from routing_quality import solve_joint_program
 
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.scenario.loader import load_scenario
 

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HOP
-from orbital_rebalancer.runs.inputs import load_inputs
 
 CLASS_NAMES = (*(f"Land{index}" for index in range(9)), "SeaLake")
 

@@ -10,11 +10,11 @@ import time
 
 import numpy as np
 
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
-from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

@@ -12,11 +12,11 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from orbital_rebalancer.planning.actions import Action
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.planning.forecast.run_forecast import forecast_run
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.snapshots import advance_snapshot
-from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.planning.search.actions import Action
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

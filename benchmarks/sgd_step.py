@@ -21,7 +21,7 @@ from threadpoolctl import threadpool_info, threadpool_limits
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.kernels import allocate_aligned
+from orbital_rebalancer.training.models.kernels import allocate_aligned
 from orbital_rebalancer.training.trainer import build_trainer
 
 SPEC = TileSpec(tuple("0123456789"), 16, 3, (88.0, 97.0, 104.0), (40.0, 40.0, 40.0))

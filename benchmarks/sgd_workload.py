@@ -22,6 +22,7 @@ from threadpoolctl import threadpool_limits
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import format_scenario, load_scenario
+from orbital_rebalancer.training.client_round import ClientInput
 from orbital_rebalancer.training.round import build_broadcast, compute_update, get_components
 from orbital_rebalancer.training.sampler import compute_sample_counts
 from orbital_rebalancer.training.server_state import initialize_state
@@ -58,7 +59,8 @@ def run_local_sgd(trainer, parameters, tiles, labels, rng):
     layout, recipe = trainer.model.layout, Recipe()
     sample_counts = np.bincount(labels, minlength=layout.class_count)[None]
     broadcast = build_broadcast(layout, initialize_state(parameters), recipe, sample_counts)
-    update = compute_update(trainer.model, recipe, broadcast, tiles, labels, rng).update
+    inputs = ClientInput(tiles, labels, rng, {})
+    update = compute_update(trainer.model, recipe, broadcast, inputs).update
     return get_components(layout, recipe).update_codec.decode(update)[0].change
 
 

@@ -29,17 +29,17 @@ from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import list_tile_ids, merge_ranges
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.job_setup import build_job
 from orbital_rebalancer.records.history import Trained
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.updates import WeightedSum
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.job_setup import build_job
 from orbital_rebalancer.scenario.loader import load_scenario, parse_overrides
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.training.algorithms.fedbuff import compute_staleness_weight
 from orbital_rebalancer.training.algorithms.interface import LocalTask
-from orbital_rebalancer.training.client_round import SharedClient
-from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.client_round import ClientInput, SharedClient
+from orbital_rebalancer.training.codecs.packing import add_updates
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast
 from orbital_rebalancer.training.sampler import compute_sample_counts
@@ -172,9 +172,8 @@ def replay_updates(job: Job, updates: list[Update]) -> dict[str, Any]:
             base, tile_ids = bisect_right(ends_s, update.base_s), list_tile_ids(update.ranges)
             labels = offsets.searchsorted(tile_ids, "right") - 1
             tiles = job.archive.render_tiles(tile_ids)[:, : job.dataset.spec.pixel_byte_count]
-            terms.append(
-                client.compute_update(model, recipe, broadcasts[base], tiles, labels, rng).update
-            )
+            inputs = ClientInput(tiles, labels, rng, {})
+            terms.append(client.compute_update(model, recipe, broadcasts[base], inputs).update)
             stalenesses.append(version - base)
             weights.append(compute_staleness_weight(version - base, training.staleness_exponent))
         total = add_updates(terms)

@@ -2,7 +2,7 @@
 
     python track_tensorboard.py RUN_DIRECTORY LOG_DIRECTORY [KEY=VALUE ...]
 
-docs/tracking.md describes the events.
+docs/guides/python.md describes the events.
 """
 
 import sys

@@ -1,7 +1,7 @@
 # Compaction of the log, etcd and the journals
 
 In a long job, the memory of the coordinator and the leader, the log in etcd, the satellites' journals and the time of `resume`
-all grew with the rounds. [Long jobs](../docs/long-jobs.md) describes what bounds them now.
+all grew with the rounds. [The rules](rules/hosts.md#snapshots) describe what bounds them now.
 
 ## Snapshots
 

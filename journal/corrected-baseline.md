@@ -22,11 +22,11 @@ reached its target and passed `check`. The processor was an Intel Xeon. Seeds 20
 | `rings` | 2,605 | 223 | 663 | 0.858 |
 
 ```text
-python benchmarks/mission_time run DATA_DIRECTORY results --stage planned --seeds 200
+python benchmarks/mission_time run DATA_DIRECTORY results.csv --stage planned --seeds 200
 ```
 
 **One seed says little.** The same runs on 1f176d9c, which lacks only small fixes, were equal in six scenarios. `ocean` took 907 s there,
 `water_only` 988 s and `mixed_incomes` 3,081 s. A second run of `ocean` there gave 907 s again, so the code causes the difference. It was not traced to a commit.
 
-The README's three scenarios have three seeds in `benchmarks/mission_time/results/329698b`. Their wall-clock
+The README's three scenarios have three seeds in `benchmarks/mission_time/results/baseline.csv`. Their wall-clock
 times there were taken on an overloaded machine, and mean nothing.

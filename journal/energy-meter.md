@@ -29,7 +29,7 @@ So a kill in the middle of a hop can leave a charge that nobody debited. The met
 
 ## What a job without a budget pays
 It builds no `EnergyMeter`, but it logs the charges. This is one job of 18 satellites with two standbys and about 3.8 hops a round, under
-`strace`, against release 0.4.0. `ground.round_overhead_s` was 0, to leave out [the evaluations](bug-ground-overhead-omitted-in-orbit.md).
+`strace`, against release 0.4.0. `ground.round_overhead_s` was 0, to leave out [the evaluations](bugs/ground-overhead-omitted-in-orbit.md).
 Each cell is one run of about 40 rounds. The cores were too loaded to compare wall times: one untraced pair on one host took 25.7 s
 for 38 rounds before, and 23.5 s for 41 rounds now, with 12.1 s and 14.6 s of CPU time.
 

@@ -36,10 +36,10 @@ Details that the rule needed:
 - A learner can have one of the two best logs but cannot vote, which would deadlock a restart. It
   reports an empty log until it has served a write, and stops if a peer stops meanwhile.
 - The data is discarded only after the removal has committed, when both peers hold all of it, and after
-  both peers' databases have been verified ([why](bug-etcd-copies-corrupt-database.md)).
+  both peers' databases have been verified ([why](bugs/etcd-copies-corrupt-database.md)).
 
 ## Evidence
-`tests/runtime/test_etcd_restart.py` enumerates log lengths, rollbacks, start orders and partial
+`tests/etcd/test_restart.py` enumerates log lengths, rollbacks, start orders and partial
 views: every reachable quorum holds every acknowledged entry, and a quorum is always reachable.
 
 `benchmarks/etcd_faults.py`, 110 s a seed, three seeds at once, SIGKILL of one to three members:

@@ -71,7 +71,7 @@ One seed gave 212.97, 212.97 and 224.79 s. There were five causes.
 | A resumed launcher forgot the random faults in force | A checkpoint at each boundary. |
 
 The price is that a scheduled SIGKILL no longer lands inside a write. Kills from outside in
-`tests/cluster/` and the simulator's crash points cover that.
+`tests/end_to_end/` and the simulator's crash points cover that.
 
 ## Repeats
 

@@ -4,7 +4,7 @@
 
 The protocol, its checker and its simulator come from one reading of one design. A mistake in that
 reading would pass all three, and neither SIGKILL nor a fake disk shows what real disks and TCP do.
-So the promises were listed again from the documents ([docs/faults.md](../docs/faults.md#the-promises)),
+So the promises were listed again from the documents ([the promises](../docs/concepts/promises.md)),
 and tested by a second audit under faults that the product does not schedule.
 
 ## Options for the record
@@ -183,7 +183,7 @@ broke a reserve. Each fix has a test.
 | 25 | Once, `resume` after a fatal signal to the launcher said that the run was in use. | The forecast's worker inherits the lock, and ran on until its item ended. This is inferred from the code; the process was gone when sought. | Workers get a parent-death signal. |
 | 26 | After fix 24, one run still diverged at epoch 50, long after its last resume. | `corrupt_disk` draws journal frames, and a rewind appends repeated ones. | Repeats are not drawn. Both runs then had equal logs up to the restoration's timeout. |
 
-What still passes `check`, as [its limits](../docs/checker.md#limits) now say: an algorithm that
+What still passes `check`, as [its limits](../docs/reference/checker.md#limits) now say: an algorithm that
 understates its own operation count, a broadcast that is not the committed model, a wrong server step
 of the default algorithms, and a charge that is too high. These are by reading. A doubled update is
 refused by the leader, and otherwise changes the logged checksum. It passes only if the leader also
@@ -253,7 +253,7 @@ The cases that release 0.1.0 failed were repeated on the running cluster:
 | A partitioned and then crashed leader, on stripes | The audit's batteries stay above the reserve |
 | One of 600 satellites held by `ptrace` | No round after the first took over 3.0 s |
 
-Not covered here: real power loss, and a host's slow disk or partition, which only `tests/cluster/`
+Not covered here: real power loss, and a host's slow disk or partition, which only `tests/end_to_end/`
 imitates on one machine. A full etcd quota and a host that never returns are also left to the tests; the old reproduction no
 longer fills the quota, because tensors have left the log. The audit cannot judge lost tiles in a scenario
 that schedules disk faults, since it does not know what they destroyed.
@@ -379,7 +379,7 @@ and the same record then passed.
 Two three-host runs were `incomplete` although no tile was missing, because `check` could not derive some
 classes' checksum sums. Other hosts report sums over everything that they hold, and retained copies keep those
 ranges from lining up. The audit read every owned tile intact. `check` now splits a received segment into one
-piece per tile. `tests/checker/test_retained_copies.py` reproduces the case. The three-host runs were not repeated.
+piece per tile. `tests/checker/tiles/test_inventories.py` reproduces the case. The three-host runs were not repeated.
 
 On five machines, the same source ran with a partition that forked the chain between two halves of the fleet,
 three power losses and three partial partitions. The first power loss hit a leading satellite and the time
@@ -512,7 +512,7 @@ and 2,000 new simulator seeds passed too.
 ## The check of 0.4.0
 
 On commit ebdc7c2, all 25 cases passed the audit on one machine, with 24 satellites and a leader in orbit. The check was not repeated on several machines.
-Of 10,000 new simulator seeds, two failed with [one cause](bug-journal-repair-removes-new-copy.md). After its fix, 4,000 storage seeds passed, those two among them.
+Of 10,000 new simulator seeds, two failed with [one cause](bugs/journal-repair-removes-new-copy.md). After its fix, 4,000 storage seeds passed, those two among them.
 
 ## With sparse plans and log compaction
 

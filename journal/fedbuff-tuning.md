@@ -1,6 +1,6 @@
 # Tuning FedAvg, FedBuff and asynchronous federated learning
 
-The baselines of [the study](../docs/study.md) were tuned on its own scenario, with seed 1 and the policy `none`. The chosen settings are the variants of
+The baselines of [the study](../docs/guides/study.md) were tuned on its own scenario, with seed 1 and the policy `none`. The chosen settings are the variants of
 `examples/study.toml`. A *score* is the mean validation accuracy at 22, 22.5, 23, 23.5 and 24 hours.
 
 | Method | Trials | Untuned | Chosen, replayed | Chosen, real run | Its test accuracy | Steps | Energy (Wh) |

@@ -1,6 +1,6 @@
 # FedBuff
 
-The job needed an asynchronous baseline. [The manual](../docs/fedbuff.md) says what it does, and
+The job needed an asynchronous baseline. [The manual](../docs/guides/fedbuff.md) says what it does, and
 [fedbuff-tuning.md](fedbuff-tuning.md) has the trials.
 
 ## Sources

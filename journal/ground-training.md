@@ -1,7 +1,7 @@
 # Training on the ground
 
 The benchmark used to compare the orbit with a script: free relays, free training, and the smallest sample that reached the target in
-hindsight. The policy `downlink` replaces it with a real run. [The manual](../docs/ground.md) says what it does.
+hindsight. The policy `downlink` replaces it with a real run. [The manual](../docs/guides/ground-training.md) says what it does.
 
 Unless noted, tuning figures are geometric means of mission times on seeds 0 to 5, at 200 tiles/s. They come from a harness that runs the
 product's planner and real training without satellites. Single runs vary by 10% to 30%, so differences below 10% are noise.
@@ -68,7 +68,7 @@ A real run of that day, with the chosen settings, passed `check`. It downlinked 
 
 ## Against the script
 
-[The measurement](../docs/benchmarks.md#ground-training) used seeds 200 to 202. The real runs are sooner than the script was on ten seeds, although the script paid for neither relays nor training:
+[The measurement](../docs/benchmarks.md#training-on-the-ground) used seeds 200 to 202. The real runs are sooner than the script was on ten seeds, although the script paid for neither relays nor training:
 3,586 s against 4,410 s in `ocean`, and 1,653 s against 2,293 s in `pairwise`. The script had no color jitter. In `rings`, its free relays gave 2,293 s, and the real run takes 3,527 s.
 
 The docs used to say that the ground matches or beats the orbit with the links of `lab.toml`. That rested on an estimate, and predates the growing kernels. Its downlinks carry about 60 tiles a second
@@ -80,7 +80,14 @@ and the target needs 1,000, so the ground takes 17 s against 12 s. The variant `
 those that rounds of 200 would need on its present tiles. At the true finish, that ratio was 0.5 to 4.7, with means of 1.2 in `pairwise`, 2.3 in `lab.toml` and 3.3 in `ocean`.
 The forecast uses 1.8. The ratio rises steeply with the tiles, about sevenfold for twice as many in `pairwise`, so the time depends little on that constant.
 On the measurement seeds, the forecast was too long in `orbit.toml`: 1.2 times in `ocean`, 1.5 in `pairwise` and 1.5 in `rings`. It was 0.8 to 0.9 of the result in `lab.toml`.
-The predictor was fitted without color jitter, and probably overstates the tiles needed. A refit on runs of `downlink` is the next step. Until then, `planned` leans towards the orbit in a close case.
+Once the orbit [met its first pass](pass-deadlines.md), that bias made `planned` choose it in `pairwise`, where `downlink` is 1.3 times sooner.
+
+The predictor was fitted without color jitter. A tile on the ground now counts 1.6 times, which is the gain measured above, and the ratio is 2.3, which is that of the jobs that arithmetic limits.
+
+| Forecast over run, seeds 100 and 101 | `lab.toml` at 200 tiles/s | At 5,000 | `ocean` | `pairwise` | `rings` |
+|---|---|---|---|---|---|
+| Before | 0.86; 0.80 | 1.05; 0.85 | 1.37 | 1.18; 1.37 | 1.10 |
+| After | 1.08; 1.00 | 1.07; 0.87 | 1.00 | 0.87; 1.01 | 0.90 |
 
 The old estimate remains for scenarios without `ground.tiles_per_s`, because `ground_training_s` is a documented output and a roll-out needs a rate.
 

@@ -194,3 +194,23 @@ took 752 Wh instead of 663. `mixed_incomes` still varies from 1,205 s to 2,291 s
 
 With stages in the simulator's orbit seeds, `check` reported that standbys stepped before their state had arrived. It expected a state to be at least as large as
 the largest model of the run. It now expects the model of that round's stage.
+
+## Releases that the forecast does not expect
+
+On the planner benchmark's development fleets, most runs from the ground that took twice their forecast had the predicted rounds, but had released their tied kernels. The rule had two defects.
+
+- **It released a stage that was on schedule.** At 0.4 of the predicted job, the target is rightly 2.5 times the training away. That exceeds the limit if the next stage costs only twice as much.
+  A stage that has sufficed in the pilot or the fitted trials is now kept while its tangent ends within the forecast, plus what a restart costs in the next stage.
+- **It missed the cost of a model that outlasts a pass.** In fleet 20 the broadcast grew from 306 s to 550 s, which no pass carries. Rounds took 4,000 s instead of 470 s, and the estimate of that ratio was 1.9.
+  Half an orbit is now added to such rounds.
+
+These are mission seconds on seed 101. Fleets 20 and 58 ran `none` from the ground.
+
+| Rule | Fleet 2 | 61 | 20 | 58 |
+|---|---|---|---|---|
+| Before | 479 | 1.9 times its forecast of about 850 | 75,504 | 56,253 |
+| Keep the stage until its overrun has cost as much as a release | 318 | 1,019 | 39,542 | 112,574 |
+| **Keep it while its tangent meets the forecast, and count the passes** | 391 | 1,198 | 34,275 | 56,253 |
+
+Fleets 2 and 61 gain by the first change alone, and fleet 20 by the second. The last row also has [the second refit](predictor-refit.md#a-second-refit), which changes the samples.
+The middle row ignored the accuracies for too long: fleet 58 stalled 0.09 below its target, and the late release met a decayed step size.

@@ -31,7 +31,7 @@ The commit log, the tensors, the contact plan and the injector's files are synce
 
 ## Equality
 
-`tests/cluster/test_engines.py` compares all summary keys but the wall-clock ones on varied scenarios. Seven further seeds with random
+`tests/end_to_end/runs/test_engines.py` compares all summary keys but the wall-clock ones on varied scenarios. Seven further seeds with random
 faults of all kinds, with and without an archive, a leader in orbit and a standby coordinator, gave equal summaries too.
 
 The same file kills the engine in the middle of rounds with scheduled faults, and compares the commits after `resume`. Eight further
@@ -44,7 +44,7 @@ and `check`. Each job gave one model hash and one mission time, and every run pa
 
 | Job | Engine | CPU seconds | Wall-clock seconds |
 |---|---|---|---|
-| `tests/cluster/scenario.toml`: 9 satellites, 12 rounds | `in-process` | 5.5, 5.2, 4.9 | 5.3, 6.1, 4.5 |
+| `tests/support/project/scenario.toml`: 9 satellites, 12 rounds | `in-process` | 5.5, 5.2, 4.9 | 5.3, 6.1, 4.5 |
 | | `processes` | 4.6, 4.9, 3.8 | 5.5, 4.9, 3.9 |
 | `examples/orbit.toml` on EuroSAT: 600 satellites with 1,000 tiles each, and a horizon of 200 s (14 rounds) | `in-process` | 88.6, 58.8 | 147, 63 |
 | | `processes` | 103.4, 107.2 | 119, 70 |
@@ -71,8 +71,8 @@ of 159 MiB. That is about 6 ms per satellite and round. Shares include callees.
 | Of that: handling the plan, and within it the energy admission | 13, 6 |
 | The coordinator (`Leader.run`) | 4 |
 
-The modules with the most time of their own, including the libraries that they call, are `storage/disk.py` (9.7%), `training/packing.py` (8.4%),
-`training/round.py` (7.6%), `training/update_codec.py` (7.1%), `protocol/satellite.py` (5.8%) and `training/replay.py` (5.3%).
+The modules with the most time of their own, including the libraries that they call, are `storage/disk.py` (9.7%), `training/codecs/packing.py` (8.4%),
+`training/round.py` (7.6%), `training/codecs/update_codec.py` (7.1%), `protocol/satellite/state_machine.py` (5.8%) and `training/replay.py` (5.3%).
 
 ## Making it cheaper
 

@@ -12,7 +12,7 @@ therefore needed no second implementation. The step takes the place of the groun
 ## The path
 This section and the next describe the first design. [The second](#the-second-design-for-rings) keeps its structure.
 
-`planning/leader_path.py` runs a dynamic program over at most 250 slots, with one label per satellite. A label holds the
+`planning/leadership/leader_path.py` runs a dynamic program over at most 250 slots, with one label per satellite. A label holds the
 progress, a moving average of each class's presence, and the leader's stock of tiles. One label cannot represent the
 trade between progress and stock, so labels are ranked by progress + 2 × the filled share of the stock.
 

@@ -21,7 +21,7 @@ Rounds also accepted half of the hosts, while storing a model needed more than h
 | The leader resigns | Not built. Its appends and syncs block its event loop, and it cannot know that another coordinator would do better. |
 | The launcher reports the leader as impaired, and a standby decides | Chosen. The leader continues until it is fenced, so a false report costs nothing unless a standby confirms it. |
 
-The leader writes the name of each wait to shared memory (`runtime/waits.py`). Its launcher times the wait, but only
+The leader writes the name of each wait to shared memory (`runtime/processes/waits.py`). Its launcher times the wait, but only
 while no thread of the leader is runnable, because a solver that holds the GIL also delays an append. Heartbeats
 carry the result, and statuses relay it. The standby counts polls instead of seconds, and each poll is a read of
 the log and a local sync. On a machine where everything is slow, the standby is therefore slow to act too.
@@ -79,3 +79,20 @@ is only smaller; its model still needs a majority. The invariant now applies to 
 
 A leader that deadlocks outside a named wait is not replaced, because a user's policy may sleep for any time. The run
 exits 3 at the stall timeout. A leader whose every append is slow, but within one timeout, is not replaced either.
+
+## Scheduled faults in release 0.3.0
+
+These are scheduled faults in `fast`, on seeds 200 to 204. A usual round takes 2.1 s, and every run reaches its target.
+
+```text
+python benchmarks/leader_faults.py NEW_DIRECTORY all -- examples/orbit.toml --variant fast --seed 200
+```
+
+| Fault | Mission time | Longest time without a round |
+|---|---|---|
+| None | 129 s | |
+| The leading satellite is killed | 1.14x | 8.1 s |
+| It and both standbys fail permanently | 1.21x | 26 s |
+| 10% of the satellites pause | 1.15x | 10 s |
+| All stations are out for a third of the job | 1.25x | 2.7 s |
+| A partition forks the chain for a third of the job | 1.34x | 13 s |

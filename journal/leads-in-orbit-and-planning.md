@@ -15,14 +15,14 @@ updates as it saves, or more.
 
 ## `check` and the energy after a power loss
 The false `closed-link` was not reproduced. By reading, it needs contact rows that a power loss has erased, and
-[those are now synced](bug-power-loss-breaks-readers.md). Also by reading, `energy_wh` takes the bundles' debits from the history, whose
+[those are now synced](bugs/power-loss-breaks-readers.md). Also by reading, `energy_wh` takes the bundles' debits from the history, whose
 last events a power loss can erase. So it can be slightly low. The batteries and the budget do not use the history.
 
 ## Forecasts with drained batteries
 Four real runs of the built-in scenario began 0.2 Wh above the reserve, with 3 or 20 Wh an orbit. They took 0.97 and 0.80 times
 their forecast under a lease, and 0.21 and 0.79 times from the ground. The overruns of [random-jobs.md](random-jobs.md) did not recur, but
 those two jobs were not rerun, nor were the baselines of [planning-time.md](planning-time.md). The sweep did find
-[one regression](bug-lone-leader-round-not-scheduled.md).
+[one regression](bugs/lone-leader-round-not-scheduled.md).
 
 ## No round for a long time after a host's failure
 Reproduced in one process, with no station in reach from 20 s to 600 s. A crash of the leader for 30 s left a gap of 21 s between
@@ -38,7 +38,7 @@ satellites. A satellite whose smallest batch outlasts the wait limit is not elig
 With 130 Wh an orbit, 135 seeds of the simulator's two low-energy jobs passed, 561 among them.
 
 ## A transfer that starts over 240 s after its solve
-[What remains](bug-transfer-starts-after-contact-window.md) cannot be removed without losing moves. In the expected failure, the only
+[What remains](bugs/transfer-starts-after-contact-window.md) cannot be removed without losing moves. In the expected failure, the only
 contact between two satellites opens at 600 s, and no plan can reach them from 100 s to 1,020 s. Any transfer on it starts at least 500 s
 after its solve, so only moving nothing meets the limit. `test_transfer_waits_for_a_late_contact_if_no_newer_plan_can_arrive`
 requires the move in the same world. The plan itself arrives before the contact opens.
@@ -49,4 +49,4 @@ their target, in 108 to 1,311 s.
 
 ## The server's step ignores a satellite's own `tiles_per_s`
 The manual charges the step at `training.flops`, which is one value for the fleet, and the planner, the debit and `check` agree with it.
-Only [a notice about its default](bug-unused-key-rules-wrong.md) was wrong.
+Only [a notice about its default](bugs/unused-key-rules-wrong.md) was wrong.

@@ -8,7 +8,7 @@ spent twice: surplus rounds (42 of 25 Wh), a lease at the horizon (26 of 15 Wh),
 guard, ending the job when a leader fell silent, ended jobs that had spent 0.002 of 100,000 Wh.
 
 ## The design
-docs/orbit.md has the rules. They keep one invariant: the debits never exceed `spent_wh + reserved_wh` on the ground, and
+The manual of 0.4.0 has the rules. They keep one invariant: the debits never exceed `spent_wh + reserved_wh` on the ground, and
 that sum never exceeds the budget. It rests on three facts.
 
 - A lease has one spender at a time. There are no standbys, a parcel exists at most once, and an old disk drops its lease.
@@ -35,5 +35,5 @@ that sum never exceeds the budget. It rests on three facts.
 
 ## Results
 The simulator asserts the invariant at the end of each of the seeds from 4,000,000. The seeds up to 4,000,799 passed, after
-4000076 had found [a deadlock](bug-restarted-leader-blocks-deadline.md). Of the first 320, 262 had a revocation, 191 a restarted
+4000076 had found [a deadlock](bugs/restarted-leader-blocks-deadline.md). Of the first 320, 262 had a revocation, 191 a restarted
 leader, 151 an extension and 148 an exhausted budget.

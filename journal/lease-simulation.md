@@ -180,4 +180,4 @@ debit, but the ground's stored nothing. Term 9 therefore started at 52.52 s, pol
 answered with a notice that preempted the Grant. Now the time service appends an empty Delivery before an uplink if a
 satellite's status is unknown outside the scheduled faults. The seeds 3,410,000 to 3,410,299 passed with this change.
 Appending before every uplink was rejected because it changes the logs of runs without faults. That left one case, which
-was [shown and fixed later](bug-old-disk-overlaps-uplink.md): a stale disk restores a parcel during such a failover, although every status was known.
+was [shown and fixed later](bugs/old-disk-overlaps-uplink.md): a stale disk restores a parcel during such a failover, although every status was known.

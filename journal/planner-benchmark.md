@@ -78,10 +78,10 @@ Ten fleets also got the selection by real runs on seed 200. **Selecting by forec
 | Time ratio, selected by forecast | 1.11 | 0.37 | 1.65 | 1.00 | 1.00 | 1.03 | 0.84 | 2.12 | 1.00 | 0.83 | 1.00 |
 | Selected by runs | 1.12 | 1.00 | 1.68 | 1.00 | 1.00 | 1.50 | 0.84 | 2.15 | 1.00 | 0.83 | 1.16 |
 
-## What to try next
+## The first diagnosis
 
 The losses are fleets with one terminal a satellite, in which `planned` moved nothing and the alternative is led from the ground. I ran three such development fleets, with indices above 29.
-`planned` took 0.93, 0.85 and 1.69 times as long as `none` from the ground in fleets 43, 52 and 36. That shows no bias by itself, but their logs show two defects. Neither is fixed.
+`planned` took 0.93, 0.85 and 1.69 times as long as `none` from the ground in fleets 43, 52 and 36. That shows no bias by itself, but their logs show two defects.
 
 - **The turnover depends on the timeline.** It counts the members within a quarter of the search's timeline. With `training.aggregator = "auto"`, the path of the leader in orbit sets that
   span for the ground too. Fleet 36 had a turnover of 7.7 under `planned`, and 11.1 with the ground as the only leader, so the same job had two forecasts. A late review has a short timeline: the
@@ -89,4 +89,52 @@ The losses are fleets with one terminal a satellite, in which `planned` moved no
   In five measurement fleets, an alternative with a fixed leader had an earlier forecast than `planned`, by 1% to 12%.
 - **A job that keeps its pace keeps its first round size,** although its stage changes. A job with one candidate has no roll-out, and so searches again in each fifth. A new stage should prompt a search.
 
-Measure such changes on a third seed of the generator, since the second has now been seen.
+The first is [fixed](predictor-refit.md#turnover-by-class). The second stays: the scheduler's own search adapts the round size, and I found no run that it slowed.
+The larger causes were [needless releases of a stage](growing-kernels.md#releases-that-the-forecast-does-not-expect), and a turnover that overrated the visitors of a leader in orbit.
+
+## The second measurement
+
+The changes were developed on about 30 fleets of the development suite, on seed 101. Two thirds have one terminal or a split mesh. The measurement suite is the earlier one, and I had read its table above.
+
+`planned` and the alternatives ran on seed 201 at commit 65738887. In fleets 0, 1, 2, 3 and 6, runs on seed 200 at commit f9360e7f selected the alternative. Elsewhere it is that of the table above, which a forecast selected.
+For lack of CPU time, I stopped the pretrained fleets 9, 19 and 29, and the alternatives of fleets 4, 13, 14, 21, 24.
+
+| Fleet | Description | `planned` (s) | Forecast (s) | Moved tiles | Best alternative | Its time (s) | Time ratio | Energy ratio |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 294 satellites, 1 x 52 Mbit/s, 4 stations, ground_track, eurosat, patch_cnn | 16,120 | 16,770 | 0 | none-ground | 12,100 | 1.33 | 1.33 |
+| 1 | 165 satellites, 2 x 130 Mbit/s, 6 stations, plane_shards, eurosat, conv_net | 50 | 61 | 0 | none-orbit | 50 | 1.00 | 1.00 |
+| 2 | 144 satellites, 1 x 410 Mbit/s, 8 stations, ocean, mixed45, patch_cnn | 3,128 | 3,305 | 0 | none-ground | 3,330 | 0.94 | 0.94 |
+| 3 | 270 satellites, 2 x 62 Mbit/s, 6 stations, hot_spot, eurosat, patch_cnn | 177 | 187 | 0 | none-orbit | 176 | 1.00 | 1.00 |
+| 4 | 154 satellites, 1 x 51 Mbit/s, 3 stations, iid, mixed45, conv_net | 3,965 | 2,471 | 0 |  |  |  |  |
+| 5 | 240 satellites, 3 x 2800 Mbit/s, 3 stations, dirichlet, eurosat, patch_cnn | 23 | 26 | 0 | none-orbit | 23 | 1.00 | 1.00 |
+| 6 | 165 satellites, 1 x 50 Mbit/s, 12 stations, shards, eurosat, patch_cnn | 4,023 | 1,745 | 0 | full-ground | 2,968 | 1.36 | 0.58 |
+| 7 | 215 satellites, 2 x 210 Mbit/s, 3 stations, ground_track, eurosat, conv_net | 99 | 124 | 81 | none-orbit | 96 | 1.04 | 1.22 |
+| 8 | 270 satellites, 1 x 3900 Mbit/s, 8 stations, plane_shards, eurosat30, patch_cnn | 6,722 | 7,427 | 0 | none-ground | 6,722 | 1.00 | 1.00 |
+| 10 | 256 satellites, 1 x 300 Mbit/s, 8 stations, hot_spot, eurosat30, patch_cnn | 33,797 | 31,436 | 0 | none-ground | 40,377 | 0.84 | 0.81 |
+| 11 | 110 satellites, 1 x 3400 Mbit/s, 8 stations, iid, eurosat, conv_net | 722 | 820 | 0 | none-ground | 722 | 1.00 | 1.00 |
+| 12 | 264 satellites, 4 x 2100 Mbit/s, 8 stations, dirichlet, eurosat20, patch_cnn | 79 | 92 | 0 | none-orbit | 95 | 0.83 | 0.83 |
+| 13 | 300 satellites, 1 x 440 Mbit/s, 1 stations, shards, eurosat, patch_cnn | 8,925 | 8,918 | 13,033 |  |  |  |  |
+| 14 | 121 satellites, 2 x 3000 Mbit/s, 4 stations, ground_track, eurosat, conv_net | 227 | 247 | 6,226 |  |  |  |  |
+| 15 | 150 satellites, 1 x 1700 Mbit/s, 8 stations, plane_shards, eurosat, patch_cnn | 328 | 360 | 0 | none-ground | 328 | 1.00 | 1.00 |
+| 16 | 200 satellites, 3 x 170 Mbit/s, 1 stations, ocean, eurosat, patch_cnn | 92 | 105 | 0 | none-orbit | 92 | 1.00 | 1.00 |
+| 17 | 294 satellites, 2 x 50 Mbit/s, 3 stations, hot_spot, eurosat, conv_net | 72 | 65 | 0 | floor100-orbit | 72 | 1.00 | 1.00 |
+| 18 | 150 satellites, 4 x 410 Mbit/s, 3 stations, iid, mixed45, patch_cnn | 99 | 105 | 0 | floor100-orbit | 106 | 0.93 | 0.93 |
+| 20 | 286 satellites, 1 x 170 Mbit/s, 2 stations, shards, eurosat, patch_cnn | 11,592 | 11,592 | 3,506 | full-ground | 30,084 | 0.39 | 0.14 |
+| 21 | 168 satellites, 2 x 58 Mbit/s, 8 stations, ground_track, eurosat, conv_net | 3,813 | 711 | 0 |  |  |  |  |
+| 22 | 285 satellites, 2 x 220 Mbit/s, 6 stations, plane_shards, eurosat, patch_cnn | 188 | 211 | 0 | none-orbit | 160 | 1.17 | 1.27 |
+| 23 | 234 satellites, 3 x 83 Mbit/s, 2 stations, ocean, mixed45, patch_cnn | 338 | 432 | 0 | none-orbit | 338 | 1.00 | 1.00 |
+| 24 | 110 satellites, 1 x 9700 Mbit/s, 4 stations, hot_spot, eurosat, conv_net | 6,111 | 4,720 | 14,576 |  |  |  |  |
+| 25 | 210 satellites, 2 x 2300 Mbit/s, 4 stations, iid, eurosat, patch_cnn | 102 | 94 | 0 | floor100-orbit | 100 | 1.03 | 1.02 |
+| 26 | 165 satellites, 1 x 54 Mbit/s, 10 stations, dirichlet, eurosat, patch_cnn | 15,830 | 5,133 | 0 | none-ground | 15,841 | 1.00 | 1.01 |
+| 27 | 296 satellites, 3 x 140 Mbit/s, 12 stations, shards, eurosat, conv_net | 41 | 38 | 0 | none-orbit | 41 | 1.00 | 1.00 |
+| 28 | 280 satellites, 2 x 4200 Mbit/s, 4 stations, ground_track, eurosat, patch_cnn | 97 | 91 | 1,354 | none-orbit | 111 | 0.88 | 1.94 |
+
+The time ratio is 0.97 (0.87 to 1.07) over 22 fleets, and the worst is 1.36. The forecast's median error is 10.5%, and 23 of 27 runs lie in their interval.
+
+## What stands in the way
+
+- **Where moving gains nothing, the ratio is noise around 1.** `planned` then runs the same strategy as an alternative, but on other samples, and two such runs differ by up to a third. In development fleet 68, one of them
+  lost ten rounds on a plateau at an accuracy of 0.13, and took 1.7 times as long. A limit of 1.5 on the worst of 30 single runs can fail by chance.
+- **Fleets 4, 6, 21 and 26 take 1.6 to 5.4 times their forecasts.** All have crosslinks under 60 Mbit/s. I did not trace them, to keep the suite unseen. Development fleet 20 takes 1.9 times its forecast because it needs that many more rounds.
+- **Fleet 13 went from 5,759 s to 8,925 s,** and its forecast likewise. It has one station. I did not trace that either.
+- **Clustered `sparse`** was not attempted again. It needs [transfers outside a plan](coverage.md#what-falls-short).

@@ -63,3 +63,48 @@ The sampler draws at most a quarter of a class's tiles in a round, which leaves 
 The old pilot shrank the search's best actions to a few satellites, and fitted one crossing of the target in each trial. It thus depended on the fleet and the seed. The new one trains
 fixed batches of 320 and 1,600 samples to 1.6 times the rounds of the target, and fits the ceiling to seven levels of each curve. Fleets and seeds with similar
 tile counts share it. It also records when the kernels had to grow, so that a forecast pays for the larger stage. I did not compare the two pilots on the same jobs.
+
+## A second refit
+
+Two errors remained: connected meshes finished at about 0.85 times their forecasts, and `conv_net` needed 2.5 times its forecast to reach 0.92. "Fleet N" is of the planner benchmark's development suite, on seed 101.
+
+- **Crops cost less at easy targets.** Trials with crops needed 0.78 times their predicted rounds to 0.675, and 0.97 times to 0.877. Most generated fleets end within their crops. The factor now depends on the gap
+  to the ceiling. The fit had also added the term's prior mean without evaluating it. I expected that correction to remove a tenth, but the fitted value only went from 0.27 to 0.26.
+- **No trial with growing kernels had taken `conv_net` above 0.906.** Six long ones now do, and they are observed up to 0.007 below the best accuracy.
+
+| `conv_net`: rounds to 0.92 | 288 samples a round | 1,026 |
+|---|---|---|
+| Trials | 428; 517 | 211 |
+| Predicted before | 359 | 149 |
+| Predicted now | 450 | 180 |
+
+That explains a factor of 1.2 of the 2.5. The rest is probably the cost of a released stage, which the forecast omits for a job without a pilot. I did not repeat the real runs to 0.92.
+
+| Run over forecast | Fleet 0 | 3 | 13 | 15 | 16 | 18 | 22 | 23 | 26 | Geometric mean |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 0.95 | 0.74 | 0.87 | 0.80 | 1.01 | 0.94 | 0.88 | 0.76 | 0.88 | 0.87 |
+| After | 1.00 | 0.79 | 1.05 | 0.89 | 1.00 | 1.01 | 0.97 | 0.94 | 0.92 | 0.95 |
+
+## Turnover by class
+
+In `hot_spot` fleets whose satellites meet in pairs, one balanced satellite leads throughout, and its visitors hold water and one other class. The turnover counted each visitor in full, so it was about 4.5.
+It is now the geometric mean over the classes of the tiles seen in a window, relative to those held at one time. For evenly mixed visitors that is the earlier value.
+
+| Run; forecast (s) | Fleet 25 | 46 | 53 | Their turnover in orbit |
+|---|---|---|---|---|
+| Members seen | 3,567; 1,874 | 32,663; 12,310 | 4,711; 3,121 | 3.7 to 4.7 |
+| Tiles weighted by their squared share of the draws | 4,542; 3,615 | 27,428; 31,830 | 7,622; 8,035 | 1.1 |
+| **Tiles seen, by class** | 3,219; 3,566 | 30,350; 29,260 | 5,541; 6,419 | 1.7 to 1.9 |
+
+The second row is the textbook effective sample size, and was my first choice. It made the ground lead fleets 25 and 53, which was slower. A tile that is drawn once is worth much more than its share of the draws.
+The last row also has the refit.
+
+Two further changes make the turnover independent of the timeline. The ground gets a timeline of its own whenever it could win, and a later search never lowers the running aggregator's turnover.
+Both were measured with the second row's formula. `planned` and `none` from the ground then had equal forecasts wherever `planned` moved nothing.
+
+| `planned` over `none`, both led from the ground | Fleet 20 | 36 | 52 | 56 |
+|---|---|---|---|---|
+| Before | 0.50 | 1.69 | 0.85 | 1.07 |
+| After | 0.57 | 1.00 | 1.02 | 0.94 |
+
+I had hoped for identical runs. But the milestones of `planned` add bytes to each plan, a deadline moves by a second, and the samples differ from then on. Fleet 20's ratio came from [a release](growing-kernels.md#releases-that-the-forecast-does-not-expect).

@@ -10,7 +10,7 @@ for 1.2 s out of every 1.25 s reset its 1.5 s timeout each time, so it delayed e
 ## Decisions
 
 Every auxiliary process is now a `Task`: an idempotent function that is run again if its process fails. Tasks,
-satellites and coordinators share `StallTimer` and the failure limits in `runtime/process_health.py`.
+satellites and coordinators share `StallTimer` and the failure limits in `runtime/processes/process_health.py`.
 
 | Question | Choice | Rejected without a trial |
 |---|---|---|

@@ -60,4 +60,4 @@ while `check` did not. The log reader now discards it too.
 ## Left alone
 `wipe_live_disk` and `stale_live_disk` test a process that goes on with the state in its memory. A kill before its
 next save erases that state, so the result can differ. Neither is among the default random kinds.
-[A later fix](bug-resume-after-live-fault.md) ended this exemption.
+[A later fix](bugs/resume-after-live-fault.md) ended this exemption.

@@ -7,7 +7,7 @@ Times are mission seconds unless they are called CPU time. CPU times were taken 
 ## Problem
 Three models estimated a round: the cost model, the path search and the scheduler. The first two decided, and the third
 made the forecast. So `plan` could print that `none` was up to twice as fast as its own choice, in 3 of 61 random fleets.
-[Verification](bug-lease-to-permanent-pair.md) had patched three cases, and the path search had exceptions for downlinks,
+[Verification](bugs/lease-to-permanent-pair.md) had patched three cases, and the path search had exceptions for downlinks,
 classes and tile counts. Five expected failures were the next counterexamples. Only one rule ever corrected a choice
 during a run, after 1.45 times the predicted time.
 
@@ -144,3 +144,7 @@ The delay until a lease arrives now counts against the ground.
 
 A leader in orbit whose own links are slow is not replaced, since it plans around them and loses no round. In one run its rounds took 24 s instead of 9 s. Comparing it with another leader
 gained nothing there, because the handover took 70 s on those links.
+
+## The first solve takes time
+A stride delivered its tiles at once, although a leader in orbit first solves for 4 s. With a target of 0.7 in the built-in scenario, `plan` therefore predicted 4.2 s under a budget of 0.62 Wh, and 6 s without one. The runs took
+12.7 s and 6 s. Strides now move nothing until the first solve has ended, and the forecast is 7.4 s. Under 0.3 Wh it is 7.8 s, for a run of 7.4 s. The remaining error under 0.62 Wh is one epoch of 5.6 s that only moves tiles.

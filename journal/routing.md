@@ -170,7 +170,7 @@ depend on the core count or the host's load. A solve runs on one core, on the wh
 - A route is revalidated against the sender's tiles, the receiver's storage, every node's energy and
   the open contacts. One whose contact has ended or failed is dropped, and a later solve replaces it.
 - A new transfer's hops start within 230 s of that, unless the limit would leave nothing to move
-  and no newer plan can serve the route (bug-transfer-starts-after-contact-window.md).
+  and no newer plan can serve the route (bugs/transfer-starts-after-contact-window.md).
 - Relays never own tiles. If the next contact opens in a later epoch and the ground can still reach
   the relay, the tiles are handed off to it.
 - Lost tiles are uplinked from the ground archive, a few ahead of the moves and then in the link time and energy that is left,

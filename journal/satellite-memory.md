@@ -136,3 +136,32 @@ Every child copies the page tables of the launcher's anonymous memory, so that c
 
 A satellite could also have no process until its first message. That was rejected: a poll or a scheduled fault would start all of them in
 mid-run, and a disk fault would strike a store that is not yet open, unlike in the in-process engine.
+
+## The heap's free blocks, again
+
+Filling the holes of `malloc` was rejected three times above, always by a measurement before round 30. A longer job showed what that had missed.
+A satellite's RSS stayed at 66.7 MiB while its PSS kept growing, and 6 MiB of its inherited C heap were private by round 2,000. glibc hands out each inherited free
+block in turn. `seal_heap` now allocates all of them in the launcher before it forks.
+
+These are the PSS of a satellite without a role and of all processes, in MiB, in [the long job](../docs/benchmarks.md#long-jobs) with 24 satellites. Each is from one run.
+
+| Round | Satellite: before | Sealed | All: before | Sealed |
+|---|---|---|---|---|
+| 25 | 10.7 | 10.4 | 328 | 323 |
+| 70 | 12.1 | 11.1 | 359 | 341 |
+| 150 | 13.0 | 11.5 | 383 | 353 |
+| 500 | 14.5 | 13.0 | 423 | 394 |
+| 2,000 | 14.7 | 13.2 | 444 | 415 |
+
+The reference run gains little: it peaked at 5,489 MiB, against 5,570 at an earlier commit. That is 8.7 MiB a satellite, so 60 GiB hold about 7,000 satellites that train.
+The 3.2 MiB of the C heap that a satellite still copies are spread evenly over it, and are probably code objects that the interpreter specializes.
+
+The estimate of `validate` had assumed that a satellite copies 63% of its pages within 120 rounds. The table gives about 250, but then the estimate
+falls below an earlier peak of a small fleet. 200 rounds take the estimate for the reference run from 1.32 to 1.23 times its peak. 0.13 of that is the kernel's memory, which the PSS omits. A satellite without a plan now counts 3.5 MiB
+instead of 3, as [Starlink's forks](ten-thousand-satellites.md#on-one-machine) showed. Both constants are fitted to the runs that report them.
+
+The long job's estimate did not fall with its memory, and is now 1.30 times too high. Lowering the 4.5 MiB that a satellite copies would correct that, but the peaks
+that the estimate is tested against predate the sealed heap, and would have to be measured again.
+
+Sealing hardly changed the growth from round 500 to round 5,000: 394 to 438 MiB, or 1.11x. A satellite then also trimmed its heap when it ceased to be a standby.
+Two of the three that had grown most ended about 2 MiB smaller. But the launcher grew by 4.1 MiB in that run and by 1.0 in the other, so the job went from 384 to 431 MiB, or 1.12x.

@@ -42,7 +42,7 @@ Two rules gain something other than time. Both were measured on `lab.toml` under
 The check that every satellite can report within a short lookahead changed no job. It stays, because the documented
 eligibility depends on it. The rules for faults were not ablated again; their figures are in
 [failure-discovery.md](failure-discovery.md) and [deterministic-simulator.md](deterministic-simulator.md).
-`tests/planning/test_schedule_rules.py` adds a test for each of ten rules, and each test fails when its rule is patched out.
+`tests/planning/scheduling/test_schedule_rules.py` adds a test for each of ten rules, and each test fails when its rule is patched out.
 
 ## Deleted
 | Rule | Set | Geometric mean | Notes |

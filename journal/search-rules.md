@@ -98,7 +98,7 @@ These figures are single predictions of the first search, with no training.
 | The timeline of a connected fleet ends at `STEADY_SPAN_S` | `mixed_incomes`, 1,000 tiles a satellite | 1.1 s of CPU | 1.2 s of CPU. No gain |
 
 ## Tests
-For each rule on this page, a test fails when the rule is patched out. `tests/planning/test_search_rules.py` has the margins, candidate filters,
+For each rule on this page, a test fails when the rule is patched out. `tests/planning/search/test_search_rules.py` has the margins, candidate filters,
 review intervals and the pilot's trials. Most of those tests assert the rule's direct effect, not a shorter run. The others are in
 `test_search.py`, `test_aggregator_choice.py` and `test_progress.py`.
 

@@ -97,12 +97,82 @@ Three alternating runs on 32 idle cores, with seed 312. They include all other w
 
 `pairwise` was not timed again, and a round of ResNet-18 has never been timed against 0ed03b7.
 
+## The third attempt
+
+Three traced runs of each side alternated on 32 cores (seed 312, 71 epochs, 1,099 hops). The machine's host was busy, so only one run with the
+changes and two without had under 12 s of stolen time. The table compares those. The changes ran together, and each row names the spans that it alone affects.
+
+| Change | Span | Before | After |
+|---|---|---|---|
+| A standby computes its step during the round, from a hint | All calls of `take_step` | 0.93, 0.97 s | 0.37 s |
+| An account drops old hop keys, so it fits beside the gauge, and a hop syncs no journal | The median `Transmit` | 1.77, 1.82 ms | 1.50 ms |
+| | Syncs | 59,200 | 56,000 |
+| That, and the next charge is appended during the acknowledgement | The median hop | 6.9, 7.2 ms | 6.2 ms |
+| The hint, a cache of packed arrays, and the reuse of the predicted charge | CPU time of the satellites' calls | 6.8, 6.6 s | 5.4 s |
+| All | Serial work between epochs | 12.9, 13.4 s | 11.3 s |
+
+With ResNet-18 on 60 satellites, a standby then also encoded its next state early. That alone took the hops of four rounds from 3.5 and 3.8 s to between 2.7 and 3.0 s.
+
+- **The hint** is the content of the `Replication` that the leader has just posted. It crosses a socket, but no simulated link. The standby keeps only a cached result,
+  which it uses if the real bundle brings a sum with the same checksum for the same state. It waits until it has forwarded the plan and trained, since it is next to
+  the root of the tree. A job with scheduled faults sends no hint, because a paused standby would not read it.
+- **The early charge** rests on a prediction of the sender's status. It is skipped under a budget, with any fault, and if the acknowledgement could change another parcel.
+  A `Charge` advances no clock, so `resume` needs no new rule. The log is the same, byte for byte.
+- **The keys** of old hops could never match again, since a key ends with its time. A standby's account still needs the journal's sync.
+
+### The result
+
+These are all runs behind [the manual's table](../docs/benchmarks.md#wall-clock-time-and-memory), in seconds and in their order. Only the two limits of `sweep` hold.
+
+| Job | Measure | 0ed03b7 | 9d4cac3a (`resnet`: 968a0c2e) |
+|---|---|---|---|
+| `ocean` | Wall-clock | 57.7, 53.6, 53.4 | 30.1, 27.8, 27.0 |
+| | CPU | 544, 439, 441 | 196, 187, 182 |
+| `water_only` | Wall-clock | 66.3, 64.3, 61.7 | 39.3, 34.9, 36.0 |
+| | CPU | 559, 533, 517 | 256, 234, 240 |
+| `pairwise` | Wall-clock | 87.7, 79.8, 82.0 | 89.7, 84.2, 90.0 |
+| | CPU | 156, 189, 187 | 87, 81, 86 |
+| `resnet` | A round | 11.1, 7.8, 7.1 | 7.0, 4.6, 4.9 |
+| | CPU | 454, 401, 378 | 556, 497, 512 |
+| `sweep` | CPU | 467, 391, 384 | 64, 62, 62 |
+| `forecast` | CPU | 76, 82, 76 | 4.6, 4.8, 4.4 |
+
+**`pairwise` is slower than the release.** A round takes 75 ms against 100, but the leader runs about 925 of them. Only 482 count, and the others pass while the last versions wait for a station.
+In a profile of the in-process engine, the planner had 46 of 94 s: 18 for drafting rounds, 15 for its reviews and 9 for the supply of tiles. The leader had 20, and bundle routing 5.
+The first profile had hidden the planner, because its sampler saw only the main thread, so the third attempt worked on the wrong half of this job. The planner
+runs beside an epoch's attempt, but an attempt of two satellites is shorter than its plan.
+
+**A round of ResNet-18** needs more CPU time than in the release. It probably loses that to memory bandwidth, since 29 workers now run at once instead of 12. A traced round with 22 trainers had
+2.2 s of training beside the evaluation and the standbys' steps, 0.5 s of the leader's step, and 1.3 s between epochs, of which 0.5 wrote and synced states and parcels.
+
+### The descent did not yield
+
+The traces of that machine showed 1.1 ms of waiting for a core in each sync, and 55 ms on an epoch's critical path. The guess was that relays
+queue behind training steps where the tree is widest. Three experiments, of four alternating runs with 32 epochs each, refuted it:
+
+| Experiment | Wait in all syncs, s | Shortest mean epoch, ms | CPU time |
+|---|---|---|---|
+| Unchanged, in the three series | 30 to 33 | 152 to 164 | |
+| A relay has `SCHED_OTHER` and a slice of 1 ms, and so preempts training | 18 | 178 | Higher |
+| While three quarters of the cores are busy, training waits 4 ms for each descendant, up to 50 ms | 30 to 32 | 201 | Higher |
+| A satellite is pinned to its core during the sync | 30 to 31 | 156 | 3% lower, within the noise |
+
+With preemption, the time only moved from waiting for a core to being blocked. So the kernel probably books part of a wait for the disk as a wait for a core.
+A sync takes 1.3 ms while 600 satellites share the disk, whatever the scheduler does.
+
+| Rejected without building | Reason |
+|---|---|
+| Forward the plan within a host before the sync. The child's sync of the same file then covers the parent's debit. | It would save about 40 ms an epoch. But a power loss could leave a recorded transmission without its debit. |
+| Let a child debit on a hint, and act on a second message | The same gain, with every debit durable before its action. But a satellite would debit a plan that has not reached it, and 42,000 more messages would add about 5 s of CPU time. |
+| Sync a reserve for the next plan in advance | After a power loss the reserve would count as spent, which changes the result. |
+| Run independent chains of hops at once | It might save 65 ms an epoch. The time service would have to predict each relay's status, and `resume` would need a clock for each node instead of one for the job. |
+
 ## What stands in the way
 
 **The hops.** One traced epoch had 11 hops in 140 ms, and 7 of them, with 100 ms, were the one chain of a checkpoint. Running independent
 chains at once would thus gain at most 40 ms. It would also need a new rule for `resume`, which takes a hop that is overdue for the sign of an old disk.
 A hop is four steps in a row: the charge (0.9 ms), the sender's debit (1.9), the receiver's debit and custody (2.5 to 7), and the acknowledgement (1.3).
-Their profiles are flat:
+Their profiles were flat before the third attempt:
 
 | CPU time between epochs | ms an epoch |
 |---|---|
@@ -115,8 +185,7 @@ Their profiles are flat:
 
 | Not built | Estimated gain, ms an epoch |
 |---|---|
-| Append the next charge during the acknowledgement, if the sender has no other parcel | 7 |
-| Send the standbys their entries early, as a hint that only fills a cache | 13 |
+| Pack the next plan's arrays during the round | 6 |
 | Fewer checkpoints while the accuracy is far from the target. This changes results. | Up to 70 |
 
 Only running an epoch's hops during its own round would hide most of them. The leader would have to save its state in the middle of an epoch, and

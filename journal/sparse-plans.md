@@ -36,6 +36,10 @@ Bytes per satellite and round, at 600 satellites. `benchmarks/log_size.py` print
 With every entry, the log takes 59.7 bytes over 70 rounds (seed 200). If the ground leads, it takes 62.1, because stripes add a third hop for each satellite.
 With 4,800 satellites and 10 classes it takes 40, or 29 once the idle ones get no plan.
 
+Of 61.0 bytes over 45 rounds led from the ground, 4.4 were the first and the last entry, which do not grow with the rounds. The hops took 26.7, and `planner_state` 3.4.
+Packing each kind of hop by itself would save 1.3 bytes, and compressing `planner_state` 1.8. Neither was built: an entry's size is charged in orbit,
+so either every mission time would shift, or the ground would need an encoding of its own.
+
 Packing a plan of 600 satellites takes 4.6 ms, and unpacking it 0.9 ms. Compressing the plain plan for the standbys took 3.0 ms.
 
 **The goal of 20 bytes is out of reach** while the log is the checker's evidence. A trainer's checksum (8 bytes), level (5.5) and four hop times (11) are
@@ -100,4 +104,4 @@ These are checked in-process runs of 4,800 satellites with 1,000 EuroSAT tiles e
 The trainers fell from 4,650 to 3,024, the mission time to 0.97 times, and the CPU time from 320 to 239 s.
 The count of trainers moves in steps of 1.25, and can alternate between two steps. That wakes more satellites than either needs.
 
-The first version dropped a sender as soon as its copies were released, so it never deleted them. `tests/protocol/test_large_fleets.py` caught that.
+The first version dropped a sender as soon as its copies were released, so it never deleted them. `tests/protocol/leading/test_large_fleets.py` caught that.

@@ -75,7 +75,7 @@ are resumed at the same time. So the recorded path stays. The only host writes i
 entry that it appended just before a kill from the next entry of another copy.
 
 ## What the table test found
-`tests/protocol/test_start_decision.py` has a named row for each case, and checks the invariants over a product of positions, logs and
+`tests/protocol/start/test_decision.py` has a named row for each case, and checks the invariants over a product of positions, logs and
 commands. It runs in about two seconds. The product found two errors that no row had:
 
 - A directory with entries would have provisioned tiles again for a log that etcd had rolled back to before its Genesis. The reader

@@ -10,8 +10,8 @@ restart. The stores adopted an older account 195 times. No tile was missing, and
 gauge equalled that of the undisturbed job. With moves, jobs ended up to 16 microseconds apart, and no gauge was over 1.1e-6 Wh higher.
 
 ## Superseded segments that stay on the disk
-`storage_bytes` limits the held tiles, and a [kept segment](bug-unverified-copy-supersedes-intact.md) adds none. Tiles that verify again
-[could exceed it](bug-returning-tiles-exceed-storage.md), and that is fixed.
+`storage_bytes` limits the held tiles, and a [kept segment](bugs/unverified-copy-supersedes-intact.md) adds none. Tiles that verify again
+[could exceed it](bugs/returning-tiles-exceed-storage.md), and that is fixed.
 
 By reading, such a file can occupy the space that a restoration needs on a real, full device, as can the released tiles of a segment that is still in use.
 The tile then stays missing until there is space. This was not reproduced. Removing the file could destroy the only copy of that tile.
@@ -23,10 +23,10 @@ a partition, the disk was emptied or rolled back at exactly that point. `check` 
 
 ## A fault that never fires changes `energy_wh` in orbit
 The lead stated a difference of 0.1%, but no job. 26 pairs of real runs, with and without such a fault, had the same `energy_wh` and the same debits up to the target.
-They covered slow and fast links, passes, budgets and near horizons. It may predate [the fix of the hops in progress](bug-energy-omits-hops-in-progress.md).
+They covered slow and fast links, passes, budgets and near horizons. It may predate [the fix of the hops in progress](bugs/energy-omits-hops-in-progress.md).
 
 ## A lease drops a deferred outage
-[The epoch without actions](bug-horizon-cuts-outage.md) had fixed that. With two outages and horizons of 100, 200 and 3,000 s, `recovery_s` is 600 s, as in one run.
+[The epoch without actions](bugs/horizon-cuts-outage.md) had fixed that. With two outages and horizons of 100, 200 and 3,000 s, `recovery_s` is 600 s, as in one run.
 
 ## Every file of a run returned an I/O error after a power loss
 `disks/power_loss_breaks_readers` failed once on a loaded machine: the kernel returned EIO for `run.lock` and `scenario.toml`. Six repetitions passed.

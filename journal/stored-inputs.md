@@ -7,17 +7,17 @@ Every `resume` and every host read the original inputs again, and had to prove t
 - 46 of the journal's 528 bug files are about detecting changed code and inputs, or about resuming after an upgrade.
 - Each corrected reader had to keep its old mistakes for the runs that had started on them.
 - Hosts compared late modules through etcd while they executed. An import then blocked on etcd, and the watchdog, the heartbeats and the
-  straggler test each needed an exemption for that wait. Three wrong results were still open (`bug-hosts-execute-uncompared-code.md`).
+  straggler test each needed an exemption for that wait. Three wrong results were still open (`bugs/hosts-execute-uncompared-code.md`).
 
 ## Decision
 
 The first start writes `inputs/`, and later starts read only that. The code is in `jobs/`, and in `runs/snapshot_*.py` and
-`runs/stored_inputs.py`.
+`jobs/stored_inputs.py`.
 
 ### The job id is the manifest's hash
 
 The first design had a new field in `Genesis`, with the hash of the manifest's bytes. That cannot be equal on all hosts. Paths differ, and so do
-the last bits of computed weights (`bug-resume-refused-on-other-processor.md`). The job id therefore hashes the part of the manifest that must be
+the last bits of computed weights (`bugs/resume-refused-on-other-processor.md`). The job id therefore hashes the part of the manifest that must be
 equal, and `Genesis.job_id` already names it. The id is stored and never recomputed, so the aliases for "the id that a later release would
 compute" are gone.
 
@@ -68,7 +68,7 @@ handshake's token for that, since the host does not yet know which libraries the
 
 ## Cost
 
-Measured on three cores of a machine that other jobs were loading. `run tests/connected.toml`, alternately before and after the change, in wall-clock seconds:
+Measured on three cores of a machine that other jobs were loading. `run tests/support/connected.toml`, alternately before and after the change, in wall-clock seconds:
 
 | Job | Before | After |
 |---|---|---|

@@ -10,7 +10,7 @@ files beyond 128 MiB. The rules then read them in two orders:
 
 | Order | Rules | Module |
 |---|---|---|
-| Windows of consecutive epochs | Those that compare messages and trainings with a plan | `checker/windows.py` |
+| Windows of consecutive epochs | Those that compare messages and trainings with a plan | `checker/history/windows.py` |
 | One satellite at a time | Batteries, processors and stores | The workers of the last phase |
 
 A new rule should fit one of these orders. State that it keeps for a whole run must not have a row per satellite and round.

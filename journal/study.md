@@ -23,7 +23,7 @@
 
 ## What remains
 
-- **`async` has no run of a whole day.** It takes 14,000 server steps of 155 ms. Encoding each new broadcast in 3 bits is 55% of that, and evaluating it 12%. Its three runs were ended with
-  `resume --finish` at 27,067 s, about 28,000 s and about 22,000 s, and then checked. The documented command completes the table and the figure.
+- `async` takes 15,000 server steps of about 155 ms. Encoding each new broadcast in 3 bits is 55% of that, and evaluating it 12%. The whole study took 77 minutes at commit 1e7ce313,
+  because a busy machine stretched its last run of `async` to over an hour. The other five methods repeated their results of b5ad8ee0 exactly.
 - The rounds of `planned` grow to 300 s and 12,000 samples, three quarters of them water. The predictor wants more of the rare tiles in each round, and overrates that when it plans for an accuracy of 1.
   FedAvg gained 6 points from short rounds, so `planned` may have room too. That was not tried.

@@ -63,3 +63,17 @@ By proportion, 15,000 satellites with 20,000 tiles each need 2.4 GB and 10 core-
 - A store is useless without the run's images. `resume` verifies and restores those as before.
 - The table grows with the fourth power of `data.tile_size`, since both the crops and their pixels grow with its square. By that
   rule it takes about a minute of CPU time at 64 pixels, where the records would have taken 147 GB.
+
+## Could a bad sector cost less?
+
+Not cheaply. The loss is 512 of a satellite's 20,000 tiles, which the ground archive restores by default. No scheduled fault makes a sector unreadable, so no seed's result depends on it.
+None of these options was built, and their sizes are computed.
+
+| Option | Tiles lost | Cost |
+|---|---|---|
+| Pad each reference to 64 bytes | 64 | 768 MB instead of 96 MB for the reference run, written and synced for every seed |
+| Store the references twice | 0 | 192 MB. `corrupt_disk` would have to damage both copies to keep its meaning. |
+| One XOR sector for each store | 0 for one bad sector | Only 2.5% more disk. But segment 0 would no longer be an array of rows, which the store, `check`, the fault injector, the simulator and the fault audit each assume. |
+| Render a tile whose reference is unreadable | 0 | A disk that fails every read would keep all its tiles, and `check` would lack their terms of the class sums. |
+
+The XOR sector is the one to build if real disks ever make this matter.

@@ -1,6 +1,6 @@
 # Tracking
 
-Users want each model version in their own tracker. [The manual](../docs/tracking.md) describes the events.
+Users want each model version in their own tracker. [The manual](../docs/guides/python.md) describes the events.
 
 | Option | Verdict |
 |---|---|

@@ -66,5 +66,6 @@ Slowing all uplinks by 1% stopped a job that the ground led, and slowing all lin
 A sudden slowdown still costs the epoch in which it begins. A hop that is really late would shift its subtree's hops, their debits and the deadline, all of
 which are logged before the epoch starts. That was not built.
 
-**Open.** A leader whose own links run at 2% used to lose every round, so the pace rule replaced it. It now trains in rounds of 24 s instead of 8.5 s, and stays.
-Letting the pace rule count such a leader as failing did not replace it in `tests/known_issues/test_slow_leader.py`. The timeline of the leader's path should use the measured rates.
+**A slow leader.** A leader whose own links run at 2% trained in rounds of 24 s instead of 8.5 s, and stayed. In the job of `tests/planning/leadership/test_slow_leader.py`, which takes 70 s without the fault, these left it at 214 s:
+the pace rule, measured rates in the path's timeline, and a new search every 30 s. The search charged a leadership transfer three times its link time, which allows for a shortened round, but this one takes 35 s.
+With a slow leader it is now charged once. Together with the last two changes, that gives 173 s. Bundles are still routed at the planned rates, so the ground finds that transfer overdue, and sends a needless rescuer.

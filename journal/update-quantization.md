@@ -77,7 +77,7 @@ The sum must stay exact, and a hop's size is fixed by the plan before any gradie
   the sum is between one and two times the largest peak.
 - The plan gives the weights in advance. Updates are divided by the largest planned weighted sample count, so a
   rare class that joins does not overflow.
-- Until [a later fix](bug-kronecker-factors-biased.md), Kronecker factors are still scaled down as a whole beyond their range, which is now the largest peak. So they are
+- Until [a later fix](bugs/kronecker-factors-biased.md), Kronecker factors are still scaled down as a whole beyond their range, which is now the largest peak. So they are
   not unbiased. They only precondition, and sketch noise would make them indefinite. Eight times the headroom
   for them alone changed nothing (41.4 against 39.5 rounds, at 22 bits).
 

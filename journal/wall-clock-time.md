@@ -126,3 +126,41 @@ satellites are therefore better spread over hosts.
 
 Two things that the leader sends grow with the hosts, and were left: the contact rows, 1.8 MB at first
 for the Starlink elements, and each round's tensor files.
+
+## Figures of earlier versions
+
+These stood in the manual, and were not measured again. Unless they name a version, they are of 0.3.0 on 8 cores. The first table times three commands.
+
+The table has the median and the slowest of three runs, in seconds, with the images cached and the forecasts not. Each scenario had
+its own machine, and their speeds differ by up to a factor of two. The first command on a data source takes about 4 s longer.
+
+| Scenario | `validate` | `plan` | `report` |
+|---|---|---|---|
+| `ocean` | 1.8, 2.3 | 7.7, 8.0 | 6.5, 6.9 |
+| `low_energy` | 3.3, 3.3 | 12.1, 12.6 | 9.5, 10.4 |
+| `water_only` | 4.3, 4.5 | 10.4, 10.7 | 9.2, 10.0 |
+| `mixed_incomes` | 3.1, 3.2 | 6.7, 6.8 | 5.6, 5.9 |
+| `fast` | 1.7, 1.9 | 5.7, 6.0 | 4.5, 5.7 |
+| `deep` | 3.5, 3.7 | 7.9, 8.4 | 4.4, 4.8 |
+| `sparse` | 2.4, 2.5 | 5.3, 6.0 | 3.6, 3.8 |
+| `pairwise` | 4.1, 4.4 | 8.2, 9.0 | 6.7, 6.8 |
+| `rings` | 3.4, 3.9 | 8.3, 9.3 | 7.8, 8.4 |
+
+The next table gives the time of one round at equal samples, from alternating runs of `benchmarks/wall_clock.toml`.
+Each cell has the median and the range.
+
+| Model | Satellites | Pairs of runs | Round (s) | Version 0.2.0 (s) | Ratio within a pair |
+|---|---|---|---|---|---|
+| Pretrained ResNet-18, 64-pixel tiles | 60 | 9 | 6.2 (4.6-7.3) | 15.3 (13.2-17.8) | 2.6 (2.15-2.87) |
+| `conv_net` | 600 | 3 | 1.29 (1.27-1.31) | 2.30 (2.13-2.48) | 1.8 (1.65-1.89) |
+
+On 600 satellites with 500 tiles each, that ResNet reaches 0.95 in 10.5 minutes, with 18.0 GiB of memory and 5.3 GiB of disk
+(`benchmarks/resnet_fleet.toml`, one run). `conv_net` peaks at 4.3 GiB.
+
+| Component | Time | Script in `benchmarks/` |
+|---|---|---|
+| An SGD step of `patch_cnn` at batch 32, Haswell kernel | 449 to 488 µs, 69% of the roofline | `sgd_step.py` |
+| Computing the references of 12 million tiles (96 MB) | 0.7 s of CPU time | `provisioning.py` |
+| Appending 0.3 MB to the commit log | 4 ms on SQLite, 13 ms on etcd | `commit_log.py` |
+
+The first and the last were measured with version 0.2.0.

@@ -17,7 +17,7 @@ from cases import CASES, CHAINS, MESHES, NO_FAULTS, SMALL_TARGET_ACCURACY, Run
 from measurement import Options, execute_run, read_results, write_results
 from slowdowns import format_table
 
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.processes.parallel import get_core_count
 from orbital_rebalancer.experiments.seeds import parse_seeds
 
 

@@ -13,7 +13,7 @@ from cases import Run, build_scenario
 
 import orbital_rebalancer
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.results.log_reader import LogReader
 from orbital_rebalancer.scenario.tables import write_table
 
 

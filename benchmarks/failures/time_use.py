@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.results.log_reader import LogReader
 
 MIN_REPORTED_SHARE = 0.1
 """A leader counts as isolated if it has heard from a smaller share of the fleet, or only itself."""

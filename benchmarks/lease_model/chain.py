@@ -2,8 +2,8 @@
 
 It allows more behaviours than the implementation has:
 
-- Any leader may extend any entry that ever existed. This includes a handover, a takeover, a
-  rescuer, a deposed leader, and a restart from an empty or stale disk.
+- Any leader may extend any entry that ever existed. This includes a leadership transfer, a
+  takeover, a rescuer, a deposed leader, and a restart from an empty or stale disk.
 - Every message stays deliverable for ever. This includes loss, duplication, reordering and
   partitions. A crashed or paused node takes no step, and a step syncs before it sends.
 - Every entry contains the updates of all trainers. Any subset of valid updates is valid.
@@ -274,7 +274,7 @@ class ChainModel:
         return state._replace(log=(*state.log, lease))
 
     def send_release(self, state, entry, tile):
-        """The owner at entry handles its commit notice, which may be stale."""
+        """The owner at entry handles its commit renewal, which may be stale."""
         index, position = self.get_copy_index(tile, entry.owners[tile]), self.get_position(entry)
         stamp, mask = state.stamps[index], state.damaged_releaser_mask
         if stamp == ABSENT:
@@ -300,7 +300,7 @@ class ChainModel:
         return None
 
     def list_surplus_positions(self, state, tile, satellite):
-        """Yield the positions of the notices that omit tile from satellite's retained set."""
+        """Yield the positions of the renewals that omit tile from satellite's retained set."""
         for releaser, released in enumerate(self.slice_tile(state.releases, tile)):
             if releaser != satellite and released != ABSENT:
                 yield released

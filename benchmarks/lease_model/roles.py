@@ -5,7 +5,7 @@ satellite's copy of the server's state, with which it leads or may start to. It 
 fork extends the ground's head.
 
 A standby may take over at any time, since silence proves nothing. A bundle arrives at most once, in
-any order, or never. Every report, notice and plan stays deliverable for ever. The ground may take
+any order, or never. Every report, renewal and plan stays deliverable for ever. The ground may take
 any silence for a failure. Not modelled: tiles (see chain.py), the model's bytes (see supply.py),
 and the lengths of timeouts.
 """
@@ -21,14 +21,14 @@ CLAUSES = {
     "ordered_dismissal": "a standby accepts a recruitment that a later message has overtaken",
     "used_appointment": "a satellite that has taken over stands by again for the same leader",
     "final_resignation": "a standby that has resigned follows the one that has taken over",
-    "unconfirmed_handover": "a leader that resumes after an unconfirmed handover keeps its roles",
+    "unconfirmed_leadership_transfer": "a leader keeps its roles after an unconfirmed transfer",
     "old_disk": "a leader that restarts from an old disk keeps its roles",
     "rescue": "the ground does nothing once failures have used up the roles",
     "silence_keeps_lease": "the ground revokes the lease after silence",
     "rescuer_without_standbys": "a rescuer recruits standbys at once",
     "probation": "a rescuer reports at once",
     "lesser_stops": "forks that meet wait for the ground",
-    "rank_expiry": "an outranked leader waits for a notice",
+    "rank_expiry": "an outranked leader waits for a renewal",
     "loser_keeps_state": "an outranked leader drops its state",
     "abandoned_fork_stops": "only ranks decide between forks that meet",
     "meter": "each fork limits the spending by its own chain",
@@ -44,7 +44,7 @@ class Node(NamedTuple):
     mode: int = IDLE
     fork: tuple = ()
     delivered_count: int = 0
-    """The length of the committed chain in its newest notice."""
+    """The length of the committed chain in its newest renewal."""
     standbys: tuple = ()
     dismissed: tuple = ()
     """Both hold (standby, (length of the last fork sent to it, serial of its appointment))."""
@@ -105,13 +105,15 @@ class RoleModel:
         for satellite, node in enumerate(state.nodes):
             if node.mode == LEADER:
                 yield self.lead_round, satellite
+                if has_faults:
+                    yield self.hear_majority, satellite
                 yield from ((self.hear_plan, satellite, plan) for plan in sorted(state.plans))
                 for target in self.satellites if has_messages else ():
                     if target != satellite:
                         yield self.recruit_standby, satellite, target
                         yield self.dismiss_standby, satellite, target
-                    if target != satellite and self.bounds.has_handovers:
-                        yield self.hand_over, satellite, target
+                    if target != satellite and self.bounds.has_leadership_transfers:
+                        yield self.transfer_leadership, satellite, target
             elif node.mode == STANDBY:
                 yield self.take_over, satellite
             elif node.mode == OUTRANKED:
@@ -120,13 +122,13 @@ class RoleModel:
                 yield self.start_rescuer, satellite
             if node.mode in (LEADER, OUTRANKED):
                 for count in range(node.delivered_count + 1, len(state.head) + 1):
-                    yield self.receive_notice, satellite, count
+                    yield self.receive_renewal, satellite, count
             if has_faults and node.mode not in (IDLE, CRASHED):
                 yield self.crash_satellite, satellite
         for bundle in sorted(state.bundles, key=repr):
             yield self.receive_bundle, bundle
             if has_faults and bundle[0] == "handover":
-                for clause in "unconfirmed_handover", "old_disk":
+                for clause in "unconfirmed_leadership_transfer", "old_disk":
                     yield self.copy_leader, bundle, clause
         yield from ((self.commit_report, report) for report in sorted(state.reports))
 
@@ -163,6 +165,22 @@ class RoleModel:
             state = state._replace(reports=state.reports | {(fork, node.probation_count)})
         return self.update_node(state, satellite, fork=fork)
 
+    def hear_majority(self, state, satellite):
+        """The leader copies the roles that one fault has put outside a majority of the fleet.
+
+        Any leader may have that majority, since the model has no connectivity.
+        """
+        node = state.nodes[satellite]
+        if not (node.succession_count or node.dismissed):
+            return None
+        vacancy_count = self.bounds.standby_count - len(node.standbys)
+        copy_count = (
+            state.copy_count + vacancy_count - node.vacancy_count * (not node.succession_count)
+        )
+        state = state._replace(fault_count=state.fault_count + 1, copy_count=copy_count)
+        fields = {"dismissed": (), "succession_count": 0, "vacancy_count": vacancy_count}
+        return self.update_node(state, satellite, **fields)
+
     def recruit_standby(self, state, satellite, target):
         """Send the whole state to a new standby, or a newer one to a present standby."""
         node = state.nodes[satellite]
@@ -194,7 +212,7 @@ class RoleModel:
         reply_target = satellite if reply_target is None else reply_target
         return self.post_bundle(state, "dismiss", target, reply_target, record)
 
-    def hand_over(self, state, satellite, target):
+    def transfer_leadership(self, state, satellite, target):
         for standby, _ in state.nodes[satellite].standbys:
             state = self.dismiss_standby(state, satellite, standby, target)
         node = state.nodes[satellite]._replace(serial=0, used_serial=0)
@@ -212,13 +230,15 @@ class RoleModel:
             dismissed = tuple(item for item in node.dismissed if item != tuple(content))
             count = node.vacancy_count + 1
             return self.update_node(state, satellite, dismissed=dismissed, vacancy_count=count)
-        has_tenure = node.mode in (LEADER, OUTRANKED)
+        has_leader_state = node.mode in (LEADER, OUTRANKED)
         if kind == "handover":  # A satellite has room for one role.
-            state = state._replace(has_lost_role=state.has_lost_role or has_tenure)
+            state = state._replace(has_lost_role=state.has_lost_role or has_leader_state)
             state = self.update_node(state, satellite, serial=max(node.serial, serial))
             is_kept = node.mode == LEADER and len(node.fork) >= len(content[1].fork)
             return state if is_kept else self.replace_node(state, satellite, content[1])
-        if has_tenure or (serial < node.serial and self.removed_clause != "ordered_dismissal"):
+        if has_leader_state or (
+            serial < node.serial and self.removed_clause != "ordered_dismissal"
+        ):
             return state
         state = self.update_node(state, satellite, serial=serial)
         if kind == "recruit":
@@ -234,7 +254,7 @@ class RoleModel:
         return self.replace_node(state, satellite, Node())
 
     def copy_leader(self, state, bundle, clause):
-        """The origin of a handover leads again, although bundle may still arrive."""
+        """The origin of a leadership transfer leads again, although bundle may still arrive."""
         satellite, node = bundle[3:]
         if state.nodes[satellite].mode != IDLE:
             return None
@@ -281,7 +301,7 @@ class RoleModel:
             return None
         return self.update_node(state, satellite, mode=LEADER)
 
-    def receive_notice(self, state, satellite, count):
+    def receive_renewal(self, state, satellite, count):
         node = state.nodes[satellite]
         if not extends(node.fork, state.head[:count]):
             return self.replace_node(state, satellite, Node())
@@ -307,7 +327,7 @@ class RoleModel:
         return self.replace_node(state, satellite, Node(CRASHED))
 
     def list_live_roles(self, state):
-        """Return the satellites with a live role, and None for each handover of one."""
+        """Return the satellites with a live role, and None for each leadership transfer of one."""
         roles = [item for item in enumerate(state.nodes) if item[1].mode not in (IDLE, CRASHED)]
         roles += [(None, bundle[4]) for bundle in state.bundles if bundle[0] == "handover"]
         return [satellite for satellite, node in roles if extends(node.fork, state.head)]
@@ -350,7 +370,7 @@ class RoleModel:
             return "progress: two leaders go on after they have met"
         for node in remaining:
             if any(not extends(node.fork, plan.delivered) for plan in plans):
-                return "progress: a leader goes on, although its rival's notice has abandoned it"
+                return "progress: a leader continues, although another fork's renewal abandoned it"
         return None
 
     def format_action(self, action):

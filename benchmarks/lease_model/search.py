@@ -20,11 +20,11 @@ class Bounds(NamedTuple):
     """Plans over all forks and terms. Each has a round and at most one transfer."""
     term_count: int = 2
     fault_count: int = 1
-    """Disk faults in `chain`. Crashes, old disks and unconfirmed handovers in the others."""
+    """Disk faults in `chain`. Elsewhere, crashes, old disks and unconfirmed transfers."""
     standby_count: int = 1
     message_count: int = 2
-    """Recruitments, dismissals and handovers, over all forks."""
-    has_handovers: int = 1
+    """Recruitments, dismissals and leadership transfers, over all forks."""
+    has_leadership_transfers: int = 1
     rescue_count: int = 1
     walk_count: int = 1000
     step_count: int = 150

@@ -1,4 +1,4 @@
-"""How the holder of a grant gets the committed model: from a keeper, or else from the ground.
+"""How a grant's holder gets the committed model: from a checkpoint holder, or from the ground.
 
 Each satellite may keep the committed checkpoint, an earlier one, one of an abandoned fork, or a
 broadcast. Any message may be lost, any satellite may have crashed, and a timeout may expire at any
@@ -12,7 +12,7 @@ from search import Violation, format_call, replace_item
 CLAUSES = {
     "named_checkpoint": "the holder accepts any checkpoint that a satellite has kept",
     "published_model": "the holder accepts a broadcast of the committed round",
-    "uplink_fallback": "the ground only ever asks the keepers",
+    "uplink_fallback": "the ground only ever asks the checkpoint holders",
     "proof_of_life": "the ground uplinks the model with the grant",
     "uplink_outlasts_timeout": "the ground replaces a holder during its own uplink",
 }
@@ -131,7 +131,10 @@ class SupplyModel:
         for holder in set(self.satellites) - state.crashed if not state.has_leader else ():
             later = self.receive_grant(self.send_grant(state._replace(grant_count=0), holder))
             uplink = self.start_uplink(self.receive_request(later))
-            results = [self.forward_copy(later, keeper, holder) for keeper in self.satellites]
+            results = [
+                self.forward_copy(later, checkpoint_holder, holder)
+                for checkpoint_holder in self.satellites
+            ]
             if not (uplink or any(results)):
                 return "progress: the holder never gets the model"
         return None

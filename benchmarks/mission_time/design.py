@@ -16,18 +16,16 @@ REFERENCE_TIMES_S = {
 }  # fmt: skip
 """The scenarios of orbit.toml, with the mission time within which the defaults should finish."""
 LAB_PREFIX = "lab/"
-LAB_TIMES_S = {
-    "lab/ocean": 22, "lab/dirichlet": 22, "lab/shards": 21, "lab/sparse": 25, "lab/low_energy": 28,
-    "lab/hot_spot": 21, "lab/ground_track": 21, "lab/iid": 21, "lab/slow_uplink": 277,
-    "lab/deep_slow_uplink": 1039, "lab/one_station": 271, "lab/deep": 180, "lab/batch_norm": 152,
-    "lab/fixed_trainer": 724,
-}  # fmt: skip
-"""The scenarios of lab.toml, with the mission times of version 0.2.0."""
-DOVE = "dove"
-"""The scenario of dove.toml."""
-SPLIT_MESHES = ("sparse", "pairwise", "rings", "lab/sparse", "lab/one_station", DOVE)
-"""Few satellites take part in a round, so a run uses few cores, and varies much by seed."""
-DEEP_SCENARIOS = ("deep", "lab/deep_slow_uplink", "lab/deep", "lab/batch_norm")
+LAB_SCENARIOS = [
+    LAB_PREFIX + name
+    for name in (
+        "ocean", "dirichlet", "shards", "sparse", "low_energy", "hot_spot", "ground_track", "iid",
+        "slow_uplink", "one_station", "fixed_trainer", "deep", "deep_slow_uplink", "batch_norm",
+    )
+]  # fmt: skip
+"""The scenarios of lab.toml."""
+SEEDS = range(200, 210)
+"""For measurement. Tuning uses seeds below 200."""
 COMPETITOR_HORIZON_RATIO = 10
 """A competitor stops at this multiple of REFERENCE_TIMES_S, and then gives a lower bound."""
 
@@ -40,12 +38,6 @@ class Run(NamedTuple):
     overrides: str = ""
     """Further KEY=VALUE settings, separated by spaces."""
     seed: int = 200
-
-
-def expand_seeds(setting: Run, seed_count: int | None = None) -> list[Run]:
-    """Return setting's runs on the measurement seeds. Tuning uses seeds below 200."""
-    seed_count = seed_count or (5 if setting.scenario in DEEP_SCENARIOS else 10)
-    return [setting._replace(seed=200 + index) for index in range(seed_count)]
 
 
 def build_scenario(run: Run, data_directory: Path) -> Scenario:
@@ -61,8 +53,8 @@ def build_scenario(run: Run, data_directory: Path) -> Scenario:
     for setting in run.overrides.split():
         key, value = setting.split("=")
         overrides[key] = parse_value(value)
-    stem = DOVE if name == DOVE else "orbit" if name == run.scenario else "lab"
-    path, variants = EXAMPLES_DIRECTORY / f"{stem}.toml", [] if name in ("ocean", DOVE) else [name]
+    stem = "orbit" if name == run.scenario else "lab"
+    path, variants = EXAMPLES_DIRECTORY / f"{stem}.toml", [] if name == "ocean" else [name]
     scenario = load_scenario(path, overrides, variants)
     if scenario.training.algorithm.startswith(ORBIT_ALGORITHM_PREFIX):
         # The default constants predict 25 times their rounds, and the planner moves too much.

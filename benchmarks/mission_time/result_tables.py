@@ -1,7 +1,6 @@
 """The result tables, which have one row for each run."""
 
 import csv
-from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,21 +32,18 @@ class Outcome(NamedTuple):
     model_sha256_prefix: str | None = None
     wall_time_s: float | None = None
     """Of the run and its check, beside the machine's other runs."""
-    core_count: int | None = None
-    """The cores that were reserved for the run. It was not confined to them."""
 
 
 Results = dict[Run, Outcome]
 
 
-def read_results(paths: Iterable[Path]) -> Results:
+def read_results(path: Path) -> Results:
     results = {}
-    for path in paths:
-        with path.open(newline="") as file:
-            for row in csv.DictReader(file):
-                run = msgspec.convert([row[name] for name in Run._fields], Run, strict=False)
-                values = [row.get(name) or None for name in Outcome._fields]
-                results[run] = msgspec.convert(values, Outcome, strict=False)
+    with path.open(newline="") as file:
+        for row in csv.DictReader(file):
+            run = msgspec.convert([row[name] for name in Run._fields], Run, strict=False)
+            values = [row[name] or None for name in Outcome._fields]
+            results[run] = msgspec.convert(values, Outcome, strict=False)
     return results
 
 

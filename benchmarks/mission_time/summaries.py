@@ -5,11 +5,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from statistics import fmean
 
-from design import Run, expand_seeds
+from design import SEEDS, Run
 from result_tables import Outcome, Results, is_counted
 
 from orbital_rebalancer.experiments.statistics import compute_geometric_mean
 
+MISSING = "-"
 BOUND_PREFIXES = {(False, False): "", (True, False): "≥ ", (False, True): "≤ ", (True, True): "? "}
 """By whether the numerator, and whether the denominator, missed the accuracy on any seed."""
 
@@ -38,24 +39,13 @@ class Sample:
 
 
 def collect_sample(setting: Run, results: Results) -> Sample:
-    runs = [run for run in expand_seeds(setting) if is_counted(run, results)]
-    return Sample(setting, {run.seed: results[run] for run in runs})
-
-
-def find_fastest(settings: Sequence[Run], results: Results) -> Sample:
-    """Return the setting that misses the target least often, and then is the fastest."""
-
-    def get_rank(sample: Sample) -> tuple[float, float]:
-        missed_share = fmean(map(sample.is_missed, sample.outcomes)) if sample.outcomes else 2.0
-        return missed_share, sample.compute_geometric_mean()
-
-    samples = (collect_sample(setting, results) for setting in settings)
-    return min(samples, key=get_rank, default=Sample(Run(""), {}))
+    runs = [setting._replace(seed=seed) for seed in SEEDS]
+    return Sample(setting, {run.seed: results[run] for run in runs if is_counted(run, results)})
 
 
 def format_time(sample: Sample, has_interval: bool = True) -> str:
     if not sample.outcomes:
-        return "not run"
+        return MISSING
     mean = compute_geometric_mean([sample.get_time(seed) for seed in sample.outcomes])
     if missed_count := sum(map(sample.is_missed, sample.outcomes)):
         return f"≥ {mean.value:,.0f} [{missed_count}]"
@@ -72,7 +62,7 @@ def format_ratio(pairs: Sequence[tuple[Sample, Sample]], has_interval: bool = Tr
     samples = [sample for pair in pairs for sample in pair]
     seeds = sorted(set.intersection(*(set(sample.outcomes) for sample in samples)))
     if not seeds:
-        return "not run"
+        return MISSING
     ratios = [
         math.exp(fmean(math.log(top.get_time(seed) / base.get_time(seed)) for top, base in pairs))
         for seed in seeds

@@ -24,7 +24,7 @@ from benchmarks.planner.execution import SETTINGS, FleetBenchmark, Options
 from benchmarks.planner.fleets import build_scenario, draw_fleet
 from benchmarks.planner.measures import format_comparisons, format_forecasts, read_comparison
 from benchmarks.planner.scenarios import COMPETITORS, compare_variant, format_variants
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.processes.parallel import get_core_count
 from orbital_rebalancer.experiments.seeds import parse_seeds
 
 SUITES = {"development": (1, 100, 101), "measurement": (2, 200, 201)}

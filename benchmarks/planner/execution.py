@@ -14,9 +14,9 @@ from typing import Any, NamedTuple
 import psutil
 
 from orbital_rebalancer.experiments.seeds import apply_seed
+from orbital_rebalancer.jobs.outputs import read_json, write_json
+from orbital_rebalancer.results.status import read_progress
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.runs.outputs import read_json, write_json
-from orbital_rebalancer.runs.status import read_progress
 from orbital_rebalancer.scenario.loader import apply_overrides, format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -35,7 +35,8 @@ SETTINGS = ALTERNATIVES | {
     "full": {"planner.policy": "full"},
     "clustered": {"data.plane_images": "clustered"},
 }
-POLL_INTERVAL_S = 0.5
+POLL_INTERVAL_S = 2.0
+"""A poll lists all processes of the machine, which can take a tenth of a second."""
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from benchmarks.planner.execution import ALTERNATIVES, PLANNED
 from benchmarks.planner.fleets import Fleet, describe_fleet
 from orbital_rebalancer.experiments.statistics import compute_geometric_mean
-from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.jobs.outputs import read_json
 
 Result = dict[str, Any]
 

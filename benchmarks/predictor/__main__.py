@@ -14,7 +14,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.predictor.collect import FAMILIES, Collector, read_trials
 from benchmarks.predictor.fit import fit_tables, print_errors, write_tables
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.processes.parallel import get_core_count
 
 
 def main() -> None:

@@ -10,14 +10,14 @@ import numpy as np
 from benchmarks.data_sets import prepare_source
 from benchmarks.predictor import designs
 from benchmarks.predictor.designs import REGION_COUNT, Design, Family
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.regions import cluster_images
+from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.prediction.trials import StagedTrial
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
-from orbital_rebalancer.training.stages import CROP_STAGES
+from orbital_rebalancer.training.models.stages import CROP_STAGES
 from orbital_rebalancer.training.trainer import build_trainer
 from orbital_rebalancer.training.trial import render_tile_pool
 
@@ -43,6 +43,9 @@ FAMILIES = {
         range(310_000, 310_030), EUROSAT, PATCH_CNN, ("shampoo", "kfac"), ("ground_track",), 8000
     ),
     "crops": Family(range(309_000, 309_036), EUROSAT, PATCH_CNN, SHAMPOO, KINDS, 2000, 1.0),
+    "deep_high": Family(
+        range(311_000, 311_006), EUROSAT, ("conv_net",), SHAMPOO, ("plain",), 1500, high_target=0.92
+    ),
 }
 TYPICAL_TARGETS = {
     "synthetic": 0.9, "eurosat": 0.87, "eurosat20": 0.78, "merced": 0.76, "eurosat30": 0.73,
@@ -51,6 +54,7 @@ TYPICAL_TARGETS = {
 """The target that decides when a trial's kernels grow."""
 MAX_TRAINING = 64
 """A trial ends after this many rounds of unlimited size, or as many smaller ones as they equal."""
+HIGH_TARGET_TRAINING = 170
 TRAINING_RATIOS = {"conv_net": 0.9, RESNET_MODEL: 0.22}
 CRITICAL_SAMPLE_COUNT = 670
 MAX_ROUND_COUNT = 500
@@ -88,7 +92,8 @@ class Collector:
         source = design.source
         if source != "synthetic":
             source = str(prepare_source(source, *self._directories))
-        scenario = designs.build_scenario(design, source, TYPICAL_TARGETS[design.source])
+        target_accuracy = design.high_target or TYPICAL_TARGETS[design.source]
+        scenario = designs.build_scenario(design, source, target_accuracy)
         dataset, pool = self._load_source(source, scenario.data.tile_size, design.region_count > 0)
         trainer, held_counts = (
             build_trainer(scenario, dataset.spec),
@@ -126,6 +131,7 @@ def _limit_rounds(design: Design) -> float:
     """Every sixth trial is longer, for the targets near a model's ceiling."""
     is_long = design.seed % 6 == 0 or design.track_exponent > 0
     training = MAX_TRAINING * TRAINING_RATIOS.get(design.model, 1 + is_long)
+    training = HIGH_TARGET_TRAINING if design.high_target else training
     if not sends_one_gradient(design.algorithm):
         return training
     return min(training * (1 + CRITICAL_SAMPLE_COUNT / design.round_sample_count), MAX_ROUND_COUNT)

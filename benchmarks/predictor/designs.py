@@ -66,6 +66,8 @@ class Design(NamedTuple):
     grows_kernels: bool = False
     has_crops: bool = False
     """Whether its first stages are crops. A run skips them if links limit its rounds."""
+    high_target: float = 0.0
+    """If not 0, the trial is long, and its kernels grow as in a job with this target accuracy."""
 
     @property
     def class_count(self) -> int:
@@ -86,6 +88,7 @@ class Family(NamedTuple):
     kinds: tuple[str, ...]
     max_batch_size: int = 6000
     crop_share: float = 0.0
+    high_target: float = 0.0
 
 
 def draw_design(seed: int, family: Family) -> Design:
@@ -102,6 +105,7 @@ def draw_design(seed: int, family: Family) -> Design:
         has_slow_uplink=bool(rng.random() < 0.2 + 0.5 * (algorithm == "kfac")),
         grows_kernels=algorithm in ("shampoo", "kfac", "local_soap", "local_kfac", "local_muon"),
         has_crops=seed % 4 < 4 * family.crop_share,
+        high_target=family.high_target,
     )
     class_ratio = design.class_count / len(CLASS_NAMES)
     if count := skew.get("data.classes_per_satellite"):
@@ -111,7 +115,7 @@ def draw_design(seed: int, family: Family) -> Design:
         floor_count = draw_count(total / 160, total / 2) * (rng.random() < 0.55)
         return design._replace(skew=skew, sample_total=total, floor_count=floor_count)
     is_pretrained = ":" in model  # Each of its rounds and trainers takes seconds.
-    min_batch_size = 200 if algorithm == "kfac" or is_pretrained else 48
+    min_batch_size = 200 if algorithm == "kfac" or is_pretrained or family.high_target else 48
     batch_size = draw_count(min_batch_size, family.max_batch_size)
     size = min(design.satellite_count, max(batch_size // 24, 3), 3 if is_pretrained else 24)
     iid = design._replace(skew=SKEWS[0], satellite_count=size, sample_total=batch_size // size)

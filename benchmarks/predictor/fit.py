@@ -27,6 +27,8 @@ from orbital_rebalancer.training.trainer import build_trainer
 
 TARGET_GAPS = (0.25, 0.17, 0.125, 0.095, 0.075, 0.06, 0.048, 0.038, 0.028)
 """Each trial is observed at these distances below the highest accuracy of its model and data."""
+HIGH_TARGET_GAPS = (0.02, 0.013, 0.007)
+"""A trial with a high_target is observed at these too."""
 OBSERVATION_WEIGHT = 0.3
 """The targets of one trial are far from independent."""
 FOLD_COUNT = 4
@@ -43,10 +45,11 @@ SHARED_PRIORS = {
     "level": {"1": (3, 1), "mlp*synthetic": (0, 0.5), "tied": (0, 0.3), "deep*tied": (0, 0.3)}
     | JOB_TERMS
     | {"synthetic*tied": (0, 0.5)}
-    | {"cropped": (0.1, 0.3), "synthetic*cropped": (0, 0.3)}
+    | {"cropped": (0, 0.3), "synthetic*cropped": (0, 0.3)}
     | {"batch_norm": (-0.4, 0), "narrow": (0.1, 0.1), "classes": (0, 0.3)},
     "level_power": {"1": (1, 0.3)},
-    "level_gap": {"1": (0, 0.3), "deep": (0, 0.3), "synthetic": (0, 0.3), "pretrained": (0, 0.3)},
+    "level_gap": {"1": (0, 0.3), "deep": (0, 0.3), "synthetic": (0, 0.3), "pretrained": (0, 0.3)}
+    | {"cropped": (0, 0.3)},
     "batch": {"1": (6, 1), "classes": (0, 0.5), "tied": (0, 0.3)} | JOB_TERMS,
     "batch_power": {"1": (1, 0.3)},
     "imbalance": {"1": (0, 0.3)},
@@ -189,7 +192,8 @@ def _list_rows(trials: list[dict]) -> list[Row]:
         max_accuracy, constants = max_accuracies[_get_job(design)], predictor.constants
         if _needs_pilot(design):
             constants = constants | {"ceiling": max_accuracy + 0.02}
-        for target in (round(max_accuracy - gap, 3) for gap in TARGET_GAPS):
+        gaps = TARGET_GAPS + HIGH_TARGET_GAPS * bool(design.high_target)
+        for target in (round(max_accuracy - gap, 3) for gap in gaps):
             round_count, is_censored = _measure_rounds(trial, target)
             observation = Observation(
                 summary,
@@ -235,7 +239,8 @@ def _build_regions(design: Design) -> TileRegions | None:
     if not design.region_count:
         return None
     counts, regions = designs.build_held_counts(design), designs.draw_regions(design)
-    rows = [(*cell, regions[*cell], counts[*cell]) for cell in np.argwhere(counts).tolist()]
+    cells = np.argwhere(counts).tolist()
+    rows = [(*cell, int(regions[*cell]), int(counts[*cell])) for cell in cells]
     return TileRegions(CLUSTER_CORRELATION, len(counts), designs.REGION_COUNT, rows)
 
 

@@ -13,37 +13,37 @@ import numpy as np
 
 PACKAGE = "orbital_rebalancer"
 TIME_SERVICE = "protocol.orbit.time_service:TimeService"
-SATELLITE = "runtime.satellite_process:SatelliteProcess"
+SATELLITE = "runtime.processes.satellite_process:SatelliteProcess"
 SERIAL_FUNCTIONS = [
-    "runs.resources:prepare_run",
+    "jobs.preview.resources:prepare_run",
     "constellation.world:build_world",
-    "training.initial_split:load_run_dataset",
+    "training.models.initial_split:load_run_dataset",
     "datasets.placement:place_tiles",
-    "runs.job_setup:prepare_job",
-    "runs.snapshot_writer:SnapshotDraft.write_snapshot",
-    "runs.forecasts:write_forecast",
-    "runtime.cluster:_prepare_stores",
-    "training.rehearsal:warm_up_training",
+    "jobs.job_setup:prepare_job",
+    "jobs.snapshot_writer:SnapshotDraft.write_snapshot",
+    "jobs.preview.forecasts:write_forecast",
+    "runtime.hosts.cluster:_prepare_stores",
+    "training.validation:warm_up_training",
     "base.scratch:compact_heap",
-    "runtime.supervisor:Supervisor.start_children",
-    "protocol.lookahead:prepare_feasible_epoch",
-    "protocol.leader:Leader.run",
-    "runtime.coordinator_process:CoordinatorProcess._begin_attempt",
-    "runtime.coordinator_process:CoordinatorProcess._join_background",
-    "protocol.ground_log:GroundLog._append_entry",
+    "runtime.processes.supervisor:Supervisor.start_children",
+    "protocol.leading.lookahead:prepare_feasible_epoch",
+    "protocol.ground.leader:Leader.run",
+    "runtime.processes.coordinator_process:CoordinatorProcess._begin_attempt",
+    "runtime.processes.coordinator_process:CoordinatorProcess._join_background",
+    "protocol.ground.ground_log:GroundLog._append_entry",
     f"{TIME_SERVICE}._run_hop",
     f"{TIME_SERVICE}._call_node",
     f"{TIME_SERVICE}._serve_request",
-    "protocol.model_server:ModelServer.take_step",
-    "protocol.version_store:VersionStore._evaluate_version",
+    "protocol.leading.model_server:ModelServer.take_step",
+    "protocol.ground.version_store:VersionStore._evaluate_version",
     "storage.part_store:PartStore.save_parts",
     "storage.tensor_store:TensorStore.write_files",
-    "runtime.watchdog:Watchdog.verify_stores",
-    "runtime.supervisor:Supervisor.kill_children",
+    "runtime.processes.watchdog:Watchdog.verify_stores",
+    "runtime.processes.supervisor:Supervisor.kill_children",
     "runs.finishing:write_summary",
     "runs.finishing:_write_host_inventory",
-    "runs.results:write_results",
-    "runs.check:build_check_report",
+    "results.writer:write_results",
+    "results.check:build_check_report",
     *os.environ.get("TRACED_FUNCTIONS", "").split(),
 ]
 NAMED_BY_LAST_ARGUMENT = ("_call_node", "_serve_request")
@@ -167,6 +167,6 @@ def install_traces(recorder):
     for name in "_process_event", "_run_training":
         _replace_function(f"{SATELLITE}.{name}", functools.partial(_wrap_handler, recorder))
     _replace_function(f"{SATELLITE}.serve_events", functools.partial(_wrap_event_loop, recorder))
-    _replace_function("runtime.children:Child.kill", wrap_function)
+    _replace_function("runtime.processes.children:Child.kill", wrap_function)
     _replace_function("transport.connection:Connection.flush", wrap_function)
     os.fdatasync, os.fsync = (wrap_function(sync, "sync") for sync in (os.fdatasync, os.fsync))

@@ -1,4 +1,5 @@
-# One job on three containers, with three more for etcd. docs/machines.md explains it.
+# One job on three containers, with three more for etcd.
+# docs/guides/slurm-and-containers.md explains it.
 #
 # JOB_DIRECTORY holds scenario.toml and its inputs. The results are in its subdirectory runs/host-0.
 x-service: &service

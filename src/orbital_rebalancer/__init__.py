@@ -7,7 +7,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from orbital_rebalancer.api import (
+    from orbital_rebalancer.api.functions import (
         Algorithm,
         CheckResult,
         ClientAlgorithm,
@@ -61,7 +61,7 @@ __all__ = [
 def __getattr__(name: str) -> Any:
     if name not in __all__:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module("orbital_rebalancer.api"), name)
+    return getattr(importlib.import_module("orbital_rebalancer.api.functions"), name)
 
 
 def __dir__() -> list[str]:

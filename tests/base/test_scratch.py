@@ -1,5 +1,7 @@
 import ctypes.util
 import os
+import platform
+import resource
 import subprocess
 import sys
 
@@ -58,6 +60,7 @@ print(psutil.Process().memory_info().vms - initial_bytes)
 """
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("limit_name", "allocator", "is_reserved"),
     [
@@ -73,3 +76,51 @@ def test_heap_is_reserved_only_with_glibc_and_without_a_limit(limit_name, alloca
     command = [sys.executable, "-c", RESERVATION_SOURCE, limit_name]
     output = subprocess.check_output(command, env=os.environ | {"LD_PRELOAD": allocator})
     assert (int(output) > 2**26) == is_reserved
+
+
+SEALING_SOURCE = """
+import ctypes, sys
+from orbital_rebalancer.base.scratch import seal_heap
+
+libc = ctypes.CDLL(None)
+libc.malloc.restype = ctypes.c_void_p
+sizes = [2000 + 16 * index for index in range(300)]
+addresses = [libc.malloc(size) for size in sizes for _ in range(2)]
+for address in addresses[::2]:
+    libc.free(ctypes.c_void_p(address))
+if sys.argv[1]:
+    seal_heap()
+print(sum(libc.malloc(size) < max(addresses) for size in sizes))
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="other allocators are left alone")
+def test_sealed_heap_reuses_no_earlier_free_block():
+    def count_reused_blocks(flag):
+        return int(subprocess.check_output([sys.executable, "-c", SEALING_SOURCE, flag]))
+
+    assert count_reused_blocks("") > 200
+    assert count_reused_blocks("seal") == 0
+
+
+SEALING_GROWTH_SOURCE = """
+import psutil, resource
+from orbital_rebalancer.base.scratch import seal_heap
+
+initial_bytes = psutil.Process().memory_info().vms
+resource.setrlimit(resource.RLIMIT_AS, (initial_bytes + 2**29,) * 2)
+seal_heap()
+print(psutil.Process().memory_info().vms - initial_bytes)
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.skipif(
+    resource.getrlimit(resource.RLIMIT_STACK)[1] != resource.RLIM_INFINITY,
+    reason="the hard limit of the stack size is finite",
+)
+def test_sealing_leaks_no_address_space_under_an_unlimited_stack():
+    """Linux then places new mappings below the heap."""
+    command = ["sh", "-c", 'ulimit -s unlimited && exec "$@"', "sh", sys.executable]
+    assert int(subprocess.check_output([*command, "-c", SEALING_GROWTH_SOURCE])) < 2**26

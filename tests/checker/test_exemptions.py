@@ -2,14 +2,15 @@
 
 import numpy as np
 import pytest
-from checker.recording import Recording, get_codes
-from orbit_support import build_fault, get_violation_codes, wrap_function
-from protocol import test_capture, test_fedbuff
+from msgspec.structs import replace
+from support import capture_jobs, fedbuff_jobs
+from support.orbit_jobs import build_fault, get_violation_codes, wrap_function
+from support.recording import Recording, get_codes
 
-from orbital_rebalancer.protocol import ground_owner
-from orbital_rebalancer.protocol.capture import Camera
 from orbital_rebalancer.protocol.fedbuff.server import FedBuffServer
-from orbital_rebalancer.protocol.version_store import VersionStore
+from orbital_rebalancer.protocol.ground import ground_owner
+from orbital_rebalancer.protocol.ground.version_store import VersionStore
+from orbital_rebalancer.protocol.satellite.capture import Camera
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.history import Debited, ReceiptIssued, Sent, Trained
@@ -29,18 +30,56 @@ def list_commits(run):
     return [record for record in run.records if type(record) is Commit]
 
 
+@pytest.mark.simulated
 def test_fault_of_another_satellite_explains_no_missed_capture(monkeypatch):
     @wrap_function(monkeypatch, Camera, "__init__")
     def initialize(original, self, schedule, satellite, render_tiles, read_faults):
         original(self, schedule, satellite, render_tiles, lambda: [fault])
 
     fault = build_fault("crash", (2,), 31, 51)
-    cluster = test_capture.run_cluster(test_capture.build_job(policy="none"), [fault])
+    cluster = capture_jobs.run_cluster(capture_jobs.build_job(policy="none"), [fault])
     assert get_violation_codes(cluster) == {"capture-dropped"}
 
 
+@pytest.mark.simulated
+def test_fault_explains_no_capture_that_is_missed_after_its_end(monkeypatch):
+    @wrap_function(monkeypatch, Camera, "__init__")
+    def initialize(original, self, schedule, satellite, render_tiles, read_faults):
+        def extend_faults():
+            return [replace(fault, duration_s=fault.duration_s + 2) for fault in read_faults()]
+
+        original(self, schedule, satellite, render_tiles, extend_faults)
+
+    faults = [build_fault("crash", (2,), 31, 51)]
+    cluster = capture_jobs.run_cluster(capture_jobs.build_job(policy="none"), faults)
+    assert get_violation_codes(cluster) == {"capture-dropped"}
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize(
+    ("capacity", "faults", "number"),
+    [
+        (30, [], 0),
+        (1000, [build_fault("wipe_disk", (2,), 51, 51)], 0),
+        (1000, [build_fault("wipe_disk", (2,), 5, 5)], 39),
+    ],
+    ids=["later_full_store", "later_damage", "earlier_damage"],
+)
+def test_store_explains_no_capture_that_is_skipped_at_another_time(
+    monkeypatch, capacity, faults, number
+):
+    @wrap_function(monkeypatch, Camera, "store_tiles")
+    def store_tiles(original, self, first_number, epoch, time_s, capacity):
+        is_due = self._satellite == 2 and first_number <= number < self.count_due_captures(time_s)
+        return original(self, first_number + is_due, epoch, time_s, capacity)
+
+    job = capture_jobs.build_job(policy="none", capacity=capacity)
+    assert get_violation_codes(capture_jobs.run_cluster(job, faults)) == {"capture-dropped"}
+
+
+@pytest.mark.simulated
 def test_report_cannot_have_a_tile_that_was_captured_after_it_had_left():
-    run = record_passing_run(test_capture.run_cluster(test_capture.build_job(policy="none")))
+    run = record_passing_run(capture_jobs.run_cluster(capture_jobs.build_job(policy="none")))
     commit = next(commit for commit in reversed(list_commits(run)) if commit.captures)
     times_s = run.world.captures.schedule.times_s
     tile_ids = np.concatenate([np.arange(*bounds) for bounds in commit.captures[0].tiles])
@@ -48,6 +87,7 @@ def test_report_cannot_have_a_tile_that_was_captured_after_it_had_left():
     assert get_codes(run.check()) == {"capture-unscheduled"}
 
 
+@pytest.mark.simulated
 def test_job_without_cameras_has_no_capture_that_gives_a_tile_a_second_owner():
     job = build_custom_job({"planner.policy": "full", "energy.allowance_wh_per_orbit": 1000})
     cluster = InProcessCluster(job)
@@ -64,6 +104,7 @@ def test_job_without_cameras_has_no_capture_that_gives_a_tile_a_second_owner():
     assert "log-malformed" in get_codes(run.check())
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("has_restarts", [False, True])
 def test_only_a_new_term_can_lose_a_buffered_update(monkeypatch, has_restarts):
     @wrap_function(monkeypatch, FedBuffServer, "_fill_buffer")
@@ -77,17 +118,18 @@ def test_only_a_new_term_can_lose_a_buffered_update(monkeypatch, has_restarts):
         yield from original(self, name)
         return []
 
-    cluster = test_fedbuff.run_cluster(has_restarts=has_restarts)
-    assert "lost" in test_fedbuff.list_discard_reasons(cluster)
+    cluster = fedbuff_jobs.run_cluster(has_restarts=has_restarts)
+    assert "lost" in fedbuff_jobs.list_discard_reasons(cluster)
     assert get_violation_codes(cluster) == (set() if has_restarts else {"wrong-buffer"})
 
 
+@pytest.mark.simulated
 def test_update_needs_its_message_in_an_epoch_without_a_broadcast():
     def has_only_arrivals(commit):
         exchange = commit.exchange
         return exchange and exchange.arrivals and not (exchange.confirmed or exchange.applied)
 
-    run = record_passing_run(test_fedbuff.run_reference("moves"))
+    run = record_passing_run(fedbuff_jobs.run_reference("moves"))
     plan, commit = run.find_commit(has_only_arrivals)
     run.edit_record(plan, round=None)
     satellite = commit.exchange.arrivals[0].satellite
@@ -98,14 +140,18 @@ def test_update_needs_its_message_in_an_epoch_without_a_broadcast():
     assert get_codes(run.check()) == {"contribution-not-sent"}
 
 
-def test_training_that_outlasts_the_log_is_debited_in_full():
-    plans = Recording.from_cluster(test_fedbuff.run_reference("few_tiles")).records
+@pytest.mark.simulated
+@pytest.mark.parametrize(
+    "faults", [[], [build_fault("crash", (0,), 9e4, 9e4)]], ids=["no_fault", "fault"]
+)
+def test_training_that_outlasts_the_log_is_debited_in_full(faults):
+    plans = Recording.from_cluster(fedbuff_jobs.run_reference("few_tiles")).records
     plan = next(
         plan
         for plan in plans
         if type(plan) is Plan and (plan.schedule.training["end_s"] > plan.schedule.deadline_s).any()
     )
-    run = record_passing_run(test_fedbuff.run_cluster("few_tiles", epoch_count=plan.epoch))
+    run = record_passing_run(fedbuff_jobs.run_cluster("few_tiles", faults, plan.epoch))
     deadline_s = plan.schedule.deadline_s
     _, trained = run.find_event(Trained, lambda event: event.end_s > deadline_s)
     key = trained.satellite, trained.epoch
@@ -115,11 +161,13 @@ def test_training_that_outlasts_the_log_is_debited_in_full():
     assert get_codes(run.check()) == {"uncharged-energy"}
 
 
+@pytest.mark.simulated
 def test_round_of_the_ground_covers_its_planned_classes(monkeypatch):
     @wrap_function(monkeypatch, ground_owner, "LocalStep")
-    def omit_first_class(original, model, recipe, broadcast, offsets, key, quotas, state):
+    def omit_first_class(original, model, recipe, broadcast, draw, state):
+        quotas = draw.quotas
         quotas[np.flatnonzero(quotas)[0]] *= int(np.count_nonzero(quotas) == 1)
-        return original(model, recipe, broadcast, offsets, key, quotas, state)
+        return original(model, recipe, broadcast, draw, state)
 
     cluster = InProcessCluster(build_ground_job(1))
     cluster.run_until_epoch(14)

@@ -4,11 +4,11 @@ import importlib
 import shutil
 from collections import defaultdict
 from contextlib import closing
-from pathlib import Path
 
 import msgspec
 import pytest
-from orbit_support import build_fault, build_mesh_job, run_job
+from support.orbit_jobs import build_fault, build_mesh_job, run_job
+from support.paths import REPOSITORY_ROOT
 
 from orbital_rebalancer.records.history import Stored
 from orbital_rebalancer.records.store import (
@@ -20,13 +20,15 @@ from orbital_rebalancer.records.store import (
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
 
+pytestmark = pytest.mark.processes
+
 UNINDEXED_SEGMENT = 999
 
 
 @pytest.fixture
 def audit(recorded_directory, tmp_path, monkeypatch):
-    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
-    module = importlib.import_module("fault_audit")
+    monkeypatch.syspath_prepend(REPOSITORY_ROOT / "benchmarks")
+    module = importlib.import_module("fault_check.audit")
     audit = module.Audit([shutil.copytree(recorded_directory, tmp_path / "run")])
     for payload in module.read_payloads(tmp_path / "run"):
         audit.add_entry(payload)
@@ -60,17 +62,18 @@ def test_released_tile_of_a_salvaged_segment_is_not_held(audit, run, tmp_path):
 
 
 def test_first_steps_of_a_lease_and_a_rescue_start_from_their_versions(tmp_path, monkeypatch):
-    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    monkeypatch.syspath_prepend(REPOSITORY_ROOT / "benchmarks")
     job = build_mesh_job(tmp_path, **{"planner.policy": "none"})
     cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
-    audit, events = importlib.import_module("fault_audit").Audit([]), defaultdict(list)
+    audit, events = importlib.import_module("fault_check.audit").Audit([]), defaultdict(list)
+    audit_steps = importlib.import_module("fault_check.history").audit_steps
     for entry in cluster.log.read_entries():
         audit.add_entry(entry.payload)
     for event in msgspec.to_builtins(cluster.events):
         events[event["event"]].append(event)
-    audit._audit_steps(events)
+    audit_steps(audit, events)
     assert (audit.violations, audit.counts["P3 first step input"]) == ([], 2)
     for event in events["Stepped"]:
         event["before"] = (*event["before"][:2], 0, 0)
-    audit._audit_steps(events)
+    audit_steps(audit, events)
     assert sum(item.startswith("P3 first step input") for item in audit.violations) == 2

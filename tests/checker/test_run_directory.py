@@ -4,31 +4,34 @@ import json
 import shutil
 import sqlite3
 from contextlib import closing
-from pathlib import Path
 from typing import get_args
 
 import pytest
-from checker.recording import get_codes, split_hosts
 from msgspec.structs import replace
+from support.paths import REPOSITORY_ROOT
+from support.recording import get_codes, split_hosts
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker import inventory
 from orbital_rebalancer.checker.check import check_run
-from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.checker.tiles import inventory
+from orbital_rebalancer.checker.tiles.stores import StoreFormat
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import open_log
 from orbital_rebalancer.records.store import TilesRemoved
-from orbital_rebalancer.runs.history_facts import collect_inventories
-from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import summarize_log
-from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.results.history_facts import collect_inventories
+from orbital_rebalancer.results.log_reader import LogReader
+from orbital_rebalancer.results.log_summary import summarize_log
+from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
+
+pytestmark = pytest.mark.processes
 
 
 @pytest.fixture
@@ -220,8 +223,7 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
         1,
         range(8, 16),
         genesis.initial_counts,
-        genesis.record_byte_count,
-        True,
+        StoreFormat(genesis.record_byte_count, True),
         last_plan,
     )
     with closing(SqliteLog(directory.commit_log)) as log:
@@ -242,7 +244,8 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
 
 
 def test_manual_covers_the_outputs_and_its_example_runs(recorded_directory, capsys):
-    manual = (Path(__file__).parents[2] / "docs" / "run-directory.md").read_text()
+    paths = [REPOSITORY_ROOT / "docs" / "reference" / name for name in ("results.md", "records.md")]
+    manual = "".join(path.read_text() for path in paths)
     names = list(json.loads((recorded_directory / "summary.json").read_text()))
     for table in ("rounds.csv", "transfers.csv"):
         names += (recorded_directory / table).read_text().splitlines()[0].split(",")

@@ -7,14 +7,14 @@ from contextlib import closing, nullcontext
 
 import msgspec
 import pytest
-from checker.recording import get_codes, split_hosts
 from msgspec.structs import replace
+from support.recording import get_codes, split_hosts
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked, lock_file
-from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.check import check_run
-from orbital_rebalancer.checker.history_files import is_partial_line
+from orbital_rebalancer.checker.history.history_files import is_partial_line
+from orbital_rebalancer.records import run_files
 from orbital_rebalancer.records.history import (
     Deleted,
     DiskDamaged,
@@ -29,7 +29,7 @@ from orbital_rebalancer.records.history import (
     read_events,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runtime.history_writer import choose_history_path
+from orbital_rebalancer.runtime.files.history_writer import choose_history_path
 
 
 @pytest.fixture
@@ -47,6 +47,7 @@ def call_during_check(monkeypatch, function):
     monkeypatch.setattr(run_files, "read_world", read_world_after_call)
 
 
+@pytest.mark.processes
 def test_launcher_cannot_start_during_a_check(directory, monkeypatch):
     def require_refusal():
         assert not is_locked(directory.lock), "`status` must not take a check for a launcher"
@@ -59,6 +60,7 @@ def test_launcher_cannot_start_during_a_check(directory, monkeypatch):
         pass
 
 
+@pytest.mark.processes
 def test_check_of_a_copy_without_a_lock_file_is_refused_after_a_launch(directory, monkeypatch):
     directory.lock.unlink()
     assert check_run(directory.root).violations == []
@@ -67,6 +69,7 @@ def test_check_of_a_copy_without_a_lock_file_is_refused_after_a_launch(directory
         check_run(directory.root)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("witness", [None, "summary.json", "history", "tensors", "satellites"])
 @pytest.mark.parametrize("has_log_file", [False, True])
 def test_empty_log_is_a_violation_only_after_the_run_began(directory, witness, has_log_file):
@@ -82,6 +85,7 @@ def test_empty_log_is_a_violation_only_after_the_run_began(directory, witness, h
         assert (result.verdict, get_codes(result)) == expected
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("key", "change"),
     [
@@ -111,6 +115,7 @@ def test_edited_count_of_faults_or_losses_fails(directory, key, change):
     assert key in violation.message
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("key", "value"),
     [
@@ -129,6 +134,7 @@ def test_edited_result_fails(directory, key, value):
     assert key in violation.message
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("damage", ["truncated", "replaced", "absent"])
 def test_damaged_file_in_models_fails(directory, damage):
     path = directory.get_model_path(1)
@@ -142,6 +148,7 @@ def test_damaged_file_in_models_fails(directory, damage):
     assert path.name in violation.message
 
 
+@pytest.mark.processes
 def test_every_prefix_of_an_event_is_a_partial_line(directory):
     (path,) = directory.history.glob("*.jsonl")
     events = {type(event): event for event in read_events(path)}
@@ -151,6 +158,7 @@ def test_every_prefix_of_an_event_is_a_partial_line(directory):
         assert [prefix for prefix in prefixes if not is_partial_line(prefix)] == []
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("line", ['{"event":"Sent",,"source":1}', '{"event":"HostStopped"}}', "x"])
 def test_complete_line_of_invalid_json_fails(directory, line):
     (path,) = directory.history.glob("*.jsonl")
@@ -189,6 +197,7 @@ def restart_host_0(run, stop_epoch, start_epoch):
     run.files[:1] = [[*events[:stop], HostStopped()], [later_start, *events[start:]]]
 
 
+@pytest.mark.processes
 def test_start_of_host_0_that_a_restored_backup_lacks_is_a_gap(run):
     last_epoch = max(event.epoch for event in run.events if type(event) is EpochStarted)
     restart_host_0(run, last_epoch - 3, last_epoch - 1)
@@ -197,6 +206,7 @@ def test_start_of_host_0_that_a_restored_backup_lacks_is_a_gap(run):
     assert result.unverified["contribution-not-trained"] > 0
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("lost_id", [2, 4], ids=["monotonic clock", "restored clock is behind"])
 def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run, lost_id):
     split_hosts(run)
@@ -224,6 +234,7 @@ def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run, lost_id):
     assert "contribution-not-trained" in get_codes(run.check())
 
 
+@pytest.mark.processes
 def test_restart_of_host_0_without_a_skipped_epoch_is_no_gap(run):
     restart_host_0(run, 4, 4)
     run.files[1].remove(next(event for event in run.files[1] if type(event) is Trained))
@@ -232,6 +243,7 @@ def test_restart_of_host_0_without_a_skipped_epoch_is_no_gap(run):
     assert result.unverified_count == 0
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("cause", "violation_codes", "unverified_count"),
     [(None, {"deleted-owned-tile"}, 0), ("lost file", set(), 1), ("disk fault", set(), 0)],
@@ -254,6 +266,7 @@ def test_deletion_after_a_lost_history_file_is_unverified(
     assert result.unverified.get("deleted-owned-tile", 0) == unverified_count
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     "event",
     [UnscheduledFault("sat0", "was killed"), FaultInjected("x", "crash", (0,), False, 1, 1)],
@@ -265,6 +278,7 @@ def test_recorded_fault_that_the_log_lacks_fails(directory, event):
     assert get_codes(check_run(directory.root)) == {"fault-mismatch"}
 
 
+@pytest.mark.processes
 def test_logged_fault_that_no_host_recorded_fails(directory):
     (path,) = directory.history.glob("*.jsonl")
     lines = path.read_bytes().splitlines(keepends=True)

@@ -1,13 +1,13 @@
 """Each edit of a real recording must raise its violation code."""
 
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pytest
-from checker.recording import get_codes, register_edit
-from checker.test_orbit import EDITS as ORBIT_EDITS
 from msgspec.structs import replace
+from support.orbit_edits import EDITS as ORBIT_EDITS
+from support.paths import REPOSITORY_ROOT
+from support.recording import get_codes, register_edit
 
 from orbital_rebalancer.checker.findings import PROMISES
 from orbital_rebalancer.records.arrays import OWNED_RANGE, HopKind
@@ -609,12 +609,14 @@ def commit_missed_hop_of_an_unknown_node(run):
     run.edit_record(find_round(run)[1], missed_hops=(((HopKind.REDUCE, 0, 10**6),),))
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(("code", "edit"), EDITS)
 def test_edit_raises_its_code(run, code, edit):
     edit(run)
     assert code in get_codes(run.check())
 
 
+@pytest.mark.processes
 def test_unedited_recordings_pass(run, faulty_run):
     for recording in (run, faulty_run):
         result = recording.check()
@@ -622,6 +624,7 @@ def test_unedited_recordings_pass(run, faulty_run):
         assert result.event_count == len(recording.events)
 
 
+@pytest.mark.processes
 def test_edited_entry_breaks_the_hash_chain(run):
     entries = run.build_entries()
     run.edit_record(run.records[1], planning_wall_s=9.0)
@@ -629,6 +632,7 @@ def test_edited_entry_breaks_the_hash_chain(run):
     assert get_codes(run.check(entries)) == {"broken-hash-chain"}
 
 
+@pytest.mark.processes
 def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
     faulty_run.remove_events(DiskDamaged)
     assert faulty_run.check().violations == []
@@ -645,12 +649,14 @@ def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
     assert any("satellite 2 " in message for message in messages)
 
 
+@pytest.mark.processes
 def test_restoration_needs_an_archive(faulty_run):
     faulty_run.edit_record(faulty_run.records[0], has_archive=False)
     # Without an archive, a handoff alone does not release the former owner's copy either.
     assert get_codes(faulty_run.check()) == {"restored-without-archive", "delete-before-release"}
 
 
+@pytest.mark.processes
 def test_disk_fault_explains_only_the_next_recovery(run):
     _, initial = run.find_event(Recovered, lambda event: event.satellite == 0)
     run.events.insert(1, DiskDamaged(0, "corrupt_disk"))
@@ -659,23 +665,27 @@ def test_disk_fault_explains_only_the_next_recovery(run):
     assert get_codes(run.check()) == {"tile-lost"}
 
 
+@pytest.mark.processes
 def test_disk_fault_explains_a_truncated_journal(run):
     truncate_journal(run)
     run.events.insert(-1, DiskDamaged(run.find_event(Stored)[1].satellite, "journal"))
     assert run.check().verdict == "passed"
 
 
+@pytest.mark.processes
 def test_genesis_may_not_claim_an_archive_that_the_scenario_lacks(faulty_run):
     faulty_run.edit_scenario("ground", archive=False)
     assert get_codes(faulty_run.check()) == {"restored-without-archive"}
 
 
+@pytest.mark.processes
 def test_handoff_needs_the_report_of_its_target(run):
     _, commit = find_handoff(run)
     run.edit_record(commit, missed_hops=(None,), reported=np.zeros_like(commit.reported))
     assert get_codes(run.check()) == {"unreported-knowledge"}
 
 
+@pytest.mark.processes
 def test_report_without_a_sum_must_arrive_before_the_deadline(faulty_run):
     def find_reports(plan):
         hops = plan.schedule.hops
@@ -695,5 +705,5 @@ def test_every_code_is_tested_and_documented():
     assert {edit.values[0] for edit in EDITS + ORBIT_EDITS} | CODES_TESTED_SEPARATELY == set(
         PROMISES
     )
-    manual = (Path(__file__).parents[2] / "docs" / "checker.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs" / "reference" / "checker.md").read_text()
     assert [code for code in PROMISES if f"`{code}`" not in manual] == []

@@ -3,7 +3,7 @@ import subprocess
 import sys
 
 import pytest
-from cli_runner import run_command
+from support.commands import run_command
 
 from orbital_rebalancer.cli.main import main
 
@@ -28,7 +28,9 @@ from orbital_rebalancer.cli.main import main
         ("run --policy absent_module:Policy", "No module named 'absent_module'"),
         ("run table.csv", "strings are quoted"),
         ("check .", "not a run directory"),
-        ("status absent", "not a run directory"),
+        ("status absent", "not a run directory: it does not exist"),
+        ("run --policy fedprox", "Pass --set training.algorithm=fedprox"),
+        ("validate --policy my_policy.py:build", "without .py: my_policy:build"),
         ("resume absent", "not a run directory"),
         ("predict table.csv .", "not an exported model"),
         ("compare --policies planned,nnone", "Did you mean 'none'"),
@@ -61,10 +63,12 @@ def test_bad_input_exits_2_and_writes_nothing(arguments, expected, tmp_path, mon
     assert [path.name for path in tmp_path.iterdir()] == ["table.csv"]
 
 
+@pytest.mark.processes
 def test_importing_the_command_line_does_not_import_numpy():
     code = "import sys, orbital_rebalancer.cli.main; assert 'numpy' not in sys.modules"
     subprocess.run([sys.executable, "-c", code], check=True)
 
 
+@pytest.mark.processes
 def test_help_lists_the_commands():
     assert "export-contacts" in run_command("--help").stdout

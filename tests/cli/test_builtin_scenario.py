@@ -2,9 +2,12 @@
 
 from pathlib import Path
 
-from cli_runner import run_command, run_json_command
+import pytest
+from support.commands import run_command, run_json_command
 
 from orbital_rebalancer.scenario import loader
+
+pytestmark = pytest.mark.processes
 
 SPLIT_MESH = Path(loader.__file__).with_name("builtin.toml"), "--variant", "split_mesh"
 ENGINES = {"planned": "processes", "none": "in-process", "full": "in-process"}
@@ -20,7 +23,8 @@ def test_a_partial_move_learns_every_class_and_beats_none_full_and_ground_traini
         for name, engine in ENGINES.items()
     )
     assert planned["min_class_recall"] > 0.5
-    assert 0 < planned["moved_tile_count"] < full["moved_tile_count"]
+    assert 0 < planned["moved_tile_count"] < planned["tile_count"] / 5
+    assert full["moved_tile_count"] > 0  # From orbit, it moves only what the leader reaches.
     assert planned["mission_time_s"] < full["mission_time_s"] < none["mission_time_s"]
     assert planned["mission_time_s"] < run_json_command("plan", *SPLIT_MESH)["ground_training_s"]
 

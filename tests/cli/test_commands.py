@@ -9,7 +9,8 @@ import subprocess
 import pandas
 import psutil
 import pytest
-from cli_runner import (
+from PIL import Image
+from support.commands import (
     COMMAND,
     QUICK_OPTIONS,
     is_alive,
@@ -18,11 +19,12 @@ from cli_runner import (
     start_command,
     wait_until,
 )
-from PIL import Image
 
+from orbital_rebalancer.jobs.preview.estimates import BASE_DISK_BYTES
 from orbital_rebalancer.records.references import REFERENCE_BYTES
-from orbital_rebalancer.runs.estimates import BASE_DISK_BYTES
-from orbital_rebalancer.runs.status import read_progress, read_status
+from orbital_rebalancer.results.status import read_progress, read_status
+
+pytestmark = pytest.mark.processes
 
 RUN_KEYS = """reached_target mission_time_s wall_time_s round_count trained_sample_count
 test_accuracy satellite_count tile_count moved_tile_count moved_bits energy_wh

@@ -1,63 +1,20 @@
-"""Executes the sh and python blocks of the manual's pages, each page in an empty directory."""
+"""Executes the examples of the manual, each page in an empty directory, and verifies its links."""
 
-import os
+import pkgutil
 import re
-import shutil
-import subprocess
-import sys
-from pathlib import Path
+import runpy
+import shlex
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
-from PIL import Image
+import typer.main
+from support.paths import REPOSITORY_ROOT
 
-from orbital_rebalancer.cli.main import COMMANDS
+from orbital_rebalancer.cli.main import COMMANDS, app
 
-ROOT = Path(__file__).parents[2]
-DOCS_DIRECTORY = ROOT / "docs"
-SHELL_PAGES = (
-    "capture checker cli constellation experiments faults fedbuff ground models orbit study "
-    "tutorial"
-)
-
-
-def read_blocks(page, language):
-    text = (DOCS_DIRECTORY / page).read_text()
-    blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
-    assert blocks
-    return blocks
-
-
-def read_shell_scripts():
-    """Return one script per page, but one per block of planning.md, whose blocks share no file."""
-    blocks = read_blocks("planning.md", "sh")
-    scripts = {f"planning-{index}": block for index, block in enumerate(blocks)}
-    return scripts | {
-        page: "".join(read_blocks(f"{page}.md", "sh")) for page in SHELL_PAGES.split()
-    }
-
-
-def run_example(command, directory):
-    search_path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
-    process = subprocess.run(
-        command,
-        cwd=directory,
-        env=os.environ | {"PATH": search_path},
-        capture_output=True,
-        text=True,
-        timeout=900,
-    )
-    assert process.returncode == 0, process.stderr
-
-
-def create_placeholders(script, directory):
-    """Create the paths that script expects the reader to have."""
-    shutil.copytree(ROOT / "examples", directory / "examples")
-    if "RUN_DIRECTORY" in script:
-        run_command("run", *QUICK_OPTIONS, "--output", directory / "RUN_DIRECTORY")
-    if "IMAGE_DIRECTORY" in script:
-        (directory / "IMAGE_DIRECTORY").mkdir()
-        Image.new("RGB", (64, 64), "navy").save(directory / "IMAGE_DIRECTORY" / "sea.png")
+DOCS_DIRECTORY = REPOSITORY_ROOT / "docs"
+MANUAL_PAGES = [*REPOSITORY_ROOT.glob("*.md"), *DOCS_DIRECTORY.rglob("*.md")]
+EXAMPLE_TOOL = runpy.run_path(DOCS_DIRECTORY / "tools" / "refresh_outputs.py")
+EXIT_STATUS_PATTERN = re.compile(r"^exit status \d+$", re.MULTILINE)
 
 
 def list_anchors(path):
@@ -65,37 +22,59 @@ def list_anchors(path):
     return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
 
 
-@pytest.mark.parametrize("name", read_shell_scripts())
-def test_shell_examples_succeed(name, tmp_path):
-    script = read_shell_scripts()[name]
-    if "custom_model" in script:
+@pytest.mark.processes
+@pytest.mark.parametrize("page", EXAMPLE_TOOL["list_pages"](), ids=lambda page: page.stem)
+def test_examples_succeed(page, tmp_path):
+    """The python blocks run as a script without a main guard."""
+    text = page.read_text()
+    if "from torch import" in text:
         pytest.importorskip("torch")
-    create_placeholders(script, tmp_path)
-    run_example(["sh", "-exc", script], tmp_path)
+    output = "".join(EXAMPLE_TOOL["run_examples"](page, tmp_path))
+    assert EXIT_STATUS_PATTERN.findall(output) == EXIT_STATUS_PATTERN.findall(text)
 
 
-@pytest.mark.parametrize("page", ["cli", "run-directory"])
-def test_python_examples_succeed_in_a_script_without_a_main_guard(page, tmp_path):
-    script = "".join(read_blocks(f"{page}.md", "python"))
-    create_placeholders(script, tmp_path)
-    (tmp_path / "script.py").write_text(script)
-    run_example([sys.executable, "script.py"], tmp_path)
+def test_every_output_is_shown_and_follows_an_example():
+    assert DOCS_DIRECTORY / "tutorial.md" in EXAMPLE_TOOL["list_pages"]()
+    for page in MANUAL_PAGES:
+        text = page.read_text()
+        outputs = [example["output"] for example in EXAMPLE_TOOL["EXAMPLE_PATTERN"].finditer(text)]
+        shown_count = sum(bool(output and output.strip()) for output in outputs)
+        assert shown_count == text.count("\n<!-- output"), page
 
 
-def test_readme_commands_succeed(tmp_path):
-    readme = (ROOT / "README.md").read_text()
-    commands = re.findall(r"^orbital-rebalancer \w+ demo[^#\n]*", readme, re.MULTILINE)
-    assert commands
-    # One seed and a low target keep the comparison short.
-    quick_options = " --seeds 0 --set training.target_accuracy=0.3"
-    quick_options += " --set training.target_class_recall=0"
-    script = "\n".join(line + quick_options * (" compare " in line) for line in commands)
-    run_example(["sh", "-exc", script], tmp_path)
+def test_shown_commands_have_valid_options():
+    """This covers the commands that need data or several hosts, and so are not executed."""
+    commands = typer.main.get_command(app).commands
+    text = "".join(page.read_text() for page in MANUAL_PAGES).replace("\\\n", "")
+    lines = re.findall(r"^ *orbital-rebalancer (\w.*)", text, re.MULTILINE)
+    lines = [line for line in lines if not line.startswith("trains ")]  # the README's first line
+    assert lines
+    for line in lines:
+        name, *arguments = shlex.split(line, comments=True)
+        known_options = {option for item in commands[name].params for option in item.opts}
+        assert {word for word in arguments if word.startswith("--")} <= known_options, line
+
+
+def test_shown_make_targets_exist():
+    text = "".join(page.read_text() for page in MANUAL_PAGES)
+    shown_targets = set(re.findall(r"(?:^|`)make ([\w-]+)", text, re.MULTILINE))
+    rules = re.findall(r"^([\w -]+):", (REPOSITORY_ROOT / "Makefile").read_text(), re.MULTILINE)
+    assert {"run", "test"} <= shown_targets <= set(" ".join(rules).split())
+
+
+def test_generated_reference_is_current():
+    pages = runpy.run_path(DOCS_DIRECTORY / "tools" / "generate_reference.py")["generate_pages"]()
+    outdated_names = [path.name for path, text in pages.items() if path.read_text() != text]
+    assert outdated_names == [], "run: make docs"
 
 
 def test_relative_links_resolve():
     dead_links = []
-    for page in [*ROOT.glob("*.md"), *DOCS_DIRECTORY.glob("*.md"), *ROOT.glob("journal/*.md")]:
+    journal_pages = [
+        *REPOSITORY_ROOT.glob("journal/*.md"),
+        *REPOSITORY_ROOT.glob("journal/rules/*"),
+    ]
+    for page in MANUAL_PAGES + journal_pages:
         for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
             target = page.parent / name if name else page
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
@@ -103,16 +82,31 @@ def test_relative_links_resolve():
     assert dead_links == []
 
 
+def test_readme_links_to_every_page():
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    paths = [page.relative_to(REPOSITORY_ROOT) for page in DOCS_DIRECTORY.rglob("*.md")]
+    assert [path for path in paths if f"]({path})" not in readme] == []
+
+
 def test_pages_that_the_code_names_exist():
     paths = [
-        path for name in ("src", "benchmarks", "examples") for path in (ROOT / name).rglob("*")
+        path
+        for name in ("src", "benchmarks", "examples")
+        for path in (REPOSITORY_ROOT / name).rglob("*")
     ]
-    text = "".join(path.read_text() for path in paths if path.suffix in (".py", ".toml"))
-    pages = set(re.findall(r"(?:docs|journal)/[\w-]+\.md", text))
+    text = "".join(path.read_text() for path in paths if path.suffix in (".py", ".toml", ".yaml"))
+    pages = set(re.findall(r"(?:docs|journal)/[\w/-]+\.md", text))
     assert pages
-    assert [page for page in pages if not (ROOT / page).exists()] == []
+    assert [page for page in pages if not (REPOSITORY_ROOT / page).exists()] == []
+
+
+def test_import_paths_in_the_manual_resolve():
+    text = "".join(page.read_text() for page in MANUAL_PAGES)
+    names = set(re.findall(r"`(orbital_rebalancer\.[\w.]+)[`(]", text))
+    assert "orbital_rebalancer.runtime.etcd_cluster.run_local_etcd" in names
+    assert [name for name in names if not callable(pkgutil.resolve_name(name))] == []
 
 
 def test_every_command_is_documented():
-    text = (DOCS_DIRECTORY / "cli.md").read_text()
+    text = (DOCS_DIRECTORY / "reference" / "commands.md").read_text()
     assert [name for panel in COMMANDS.values() for name in panel if f"`{name}" not in text] == []

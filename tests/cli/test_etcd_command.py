@@ -6,12 +6,12 @@ from contextlib import ExitStack, closing
 
 import psutil
 import pytest
-from etcd_support import SECRET, read_payloads, require_etcd, wait_until
+from support.etcd import SECRET, read_payloads, require_etcd, wait_until
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.etcd import run_etcd
 from orbital_rebalancer.etcd.config import configure_cluster, parse_addresses
-from orbital_rebalancer.runtime.etcd_cluster import find_free_addresses
+from orbital_rebalancer.runtime.hosts.etcd_cluster import find_free_addresses
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, derive_credentials
 
@@ -25,6 +25,7 @@ def has_exited(process):
         return True
 
 
+@pytest.mark.processes
 def test_one_command_per_member_serves_a_log_and_leaves_no_orphan(tmp_path):
     require_etcd()
     secret_file, addresses = tmp_path / "secret", find_free_addresses()

@@ -7,14 +7,15 @@ import subprocess
 import sys
 
 import pytest
-from cli_runner import run_command
+from support.commands import run_command
 
 from orbital_rebalancer.base.errors import InputError, ResourceError, translate_file_errors
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
-from orbital_rebalancer.runs import output_files
+from orbital_rebalancer.jobs import output_files
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("start_time", ["0001-01-01T00:00:00+05:00", "9999-12-31T23:00:00-05:00"])
 def test_start_time_outside_the_utc_range_is_refused(start_time):
     option = f"constellation.start_time={start_time}"
@@ -40,6 +41,7 @@ def test_failed_allocation_is_a_resource_error():
         bytes(2**60)
 
 
+@pytest.mark.processes
 def test_closed_terminal_keeps_the_exit_status():
     program = """
 import sys

@@ -1,10 +1,12 @@
 """FedBuff through the commands, on both engines."""
 
 import pytest
-from cli_runner import run_command, run_json_command
-from cluster_support import build_options, get_outcome, list_commits
+from support.commands import run_command, run_json_command
+from support.launchers import build_options, get_outcome, list_commits
 
 import orbital_rebalancer as orbital
+
+pytestmark = pytest.mark.processes
 
 SCENARIO = """
 [constellation]

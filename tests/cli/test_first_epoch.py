@@ -1,11 +1,13 @@
 """The first epoch has the first search, and with whitening a round without a step."""
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_json_command
+from support.commands import QUICK_OPTIONS, run_json_command
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.results.log_reader import LogReader
+
+pytestmark = pytest.mark.processes
 
 SLOW_POLICY = """
 import time

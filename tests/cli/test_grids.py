@@ -3,10 +3,12 @@ import shutil
 import pandas
 import psutil
 import pytest
-from cli_runner import QUICK_OPTIONS, is_alive, run_json_command, start_command, wait_until
+from support.commands import QUICK_OPTIONS, is_alive, run_json_command, start_command, wait_until
 
-from orbital_rebalancer.runs.status import read_status
+from orbital_rebalancer.results.status import read_status
 from orbital_rebalancer.scenario.loader import BUILTIN_SCENARIO_PATH
+
+pytestmark = pytest.mark.processes
 
 
 def get_result_times(directory):

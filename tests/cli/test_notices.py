@@ -3,10 +3,12 @@
 import json
 
 import pytest
-from cli_runner import run_command, run_json_command
-from constellation.test_elements import RECORD
+from support.commands import run_command, run_json_command
+from support.element_sets import RECORD
 
-from orbital_rebalancer import api
+from orbital_rebalancer.api import functions as api
+
+pytestmark = pytest.mark.processes
 
 
 @pytest.fixture

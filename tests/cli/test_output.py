@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from orbital_rebalancer.cli.plan import _sum_moves
 
 SCRIPT = """
@@ -12,6 +14,7 @@ main.main()
 """
 
 
+@pytest.mark.processes
 def test_unbuffered_output_is_complete_although_the_timer_interrupts_the_write():
     command = [sys.executable, "-u", "-c", SCRIPT]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:

@@ -5,7 +5,9 @@ import re
 import subprocess
 
 import pytest
-from cli_runner import COMMAND, QUICK_OPTIONS, run_command, run_json_command
+from support.commands import COMMAND, QUICK_OPTIONS, run_command, run_json_command
+
+pytestmark = pytest.mark.processes
 
 PLUGIN = """
 import logging, os, random

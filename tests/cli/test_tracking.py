@@ -3,16 +3,18 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
-from cli_runner import TEST_SCENARIO_PATH, run_command
+from support.commands import TEST_SCENARIO_PATH, run_command
+from support.paths import REPOSITORY_ROOT
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from tensorboard.util.tensor_util import make_ndarray
 
 import orbital_rebalancer as orbital
 
-EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "track_tensorboard.py"
+pytestmark = pytest.mark.processes
+
+EXAMPLE_PATH = REPOSITORY_ROOT / "examples" / "track_tensorboard.py"
 OVERRIDES = {
     "constellation.planes": 2,
     "data.tiles_per_satellite": 500,
@@ -43,7 +45,7 @@ def test_events_are_the_rows_of_the_rounds_table(reference):
 
 
 def test_every_field_is_documented(reference):
-    text = (EXAMPLE_PATH.parents[1] / "docs" / "tracking.md").read_text()
+    text = (EXAMPLE_PATH.parents[1] / "docs" / "guides" / "python.md").read_text()
     assert [name for name in reference[1][0] if f"`{name}`" not in text] == []
 
 

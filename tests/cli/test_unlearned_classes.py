@@ -4,11 +4,11 @@ import json
 
 import pandas
 import pytest
-from cli_runner import run_command, run_json_command
+from support.commands import run_command, run_json_command
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
-from orbital_rebalancer.runs.class_recalls import list_recall_warnings
+from orbital_rebalancer.results.class_recalls import list_recall_warnings
 
 SCENARIO = """
 constellation.contacts = "contacts.csv"
@@ -36,6 +36,7 @@ def assert_names_class(text, prefix):
     assert any(prefix in line and "Highway" in line for line in text.splitlines()), text
 
 
+@pytest.mark.processes
 def test_a_run_names_the_class_in_every_view(scenario_path, tmp_path):
     prefix = "The model has a test recall of 0 for the class"
     for arguments in ("run", scenario_path, "--output"), ("status",):
@@ -52,6 +53,7 @@ def test_a_run_names_the_class_in_every_view(scenario_path, tmp_path):
     assert 'class="warning" href="#check">Recall 0 in' in page
 
 
+@pytest.mark.processes
 def test_a_comparison_names_the_class_in_every_view(scenario_path, tmp_path):
     process = run_command(
         "compare", scenario_path, "--policies=none", "--seeds=0", "--output", tmp_path
@@ -67,6 +69,7 @@ def test_a_comparison_names_the_class_in_every_view(scenario_path, tmp_path):
     assert 'class="warning" href="#check">1 with a recall of 0' in page
 
 
+@pytest.mark.processes
 def test_a_sweep_names_the_class(scenario_path, tmp_path):
     result = orbital.sweep(scenario_path, {}, seeds=[0], output=tmp_path)
     assert_names_class(repr(result), GRID_WARNING)

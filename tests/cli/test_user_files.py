@@ -3,9 +3,9 @@
 import subprocess
 
 import pytest
-from cli_runner import COMMAND, QUICK_OPTIONS
+from support.commands import COMMAND, QUICK_OPTIONS
 
-from orbital_rebalancer.runs.output_files import write_result
+from orbital_rebalancer.jobs.output_files import write_result
 
 SOFTMAX_MODEL = """
 from torch import nn
@@ -15,6 +15,7 @@ def build(class_count, tile_size):
 """
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("key", "source", "expected"),
     [

@@ -4,6 +4,7 @@ import pickle
 import numpy as np
 import pytest
 from sgp4.io import fix_checksum
+from support.element_sets import RECORD
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.elements import read_element_sets
@@ -11,18 +12,6 @@ from orbital_rebalancer.constellation.elements import read_element_sets
 # An invented satellite in both formats.
 LINE_1 = fix_checksum("1 90001U 26001A   26343.75000000  .00000100  00000+0  25000-3 0  999")
 LINE_2 = fix_checksum("2 90001  87.9000 193.0000 0001000  96.0000 263.0000 13.16000000 1234")
-RECORD = {
-    "OBJECT_NAME": "DEMO-1",
-    "EPOCH": "2026-12-09T18:00:00",
-    "MEAN_MOTION": 13.16,
-    "ECCENTRICITY": 0.0001,
-    "INCLINATION": 87.9,
-    "RA_OF_ASC_NODE": 193,
-    "ARG_OF_PERICENTER": 96,
-    "MEAN_ANOMALY": 263,
-    "NORAD_CAT_ID": 90001,
-    "BSTAR": 0.00025,
-}
 TIMES_S = np.array([0.0, 5000, 86400])
 SHORT_RUN = {"training.horizon_s": 600}
 

@@ -7,11 +7,11 @@ import signal
 import pytest
 from xxhash import xxh3_128_hexdigest
 
-from orbital_rebalancer.base import parallel
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes import parallel
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.datasets import cache
-from orbital_rebalancer.jobs.store import MIN_CACHED_BYTES, FileStore
+from orbital_rebalancer.jobs.snapshot.store import MIN_CACHED_BYTES, FileStore
 
 CONTENTS = [bytes([index]) * MIN_CACHED_BYTES for index in range(4)]
 KEYS = [xxh3_128_hexdigest(f"input {xxh3_128_hexdigest(data)}".encode()) for data in CONTENTS]

@@ -12,11 +12,11 @@ from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.placement import find_overpasses, place_tiles
-from orbital_rebalancer.runs.fingerprint import Fingerprinter
-from orbital_rebalancer.runs.unused_keys import list_unused_key_notices, require_used_keys
+from orbital_rebalancer.jobs.fingerprint import Fingerprinter
+from orbital_rebalancer.jobs.unused_keys import list_unused_key_notices, require_used_keys
 from orbital_rebalancer.scenario.loader import apply_overrides
-from orbital_rebalancer.training.export import ModelMetadata
-from orbital_rebalancer.training.initial_split import _require_disjoint_records
+from orbital_rebalancer.training.models.export import ModelMetadata
+from orbital_rebalancer.training.models.initial_split import _require_disjoint_records
 from orbital_rebalancer.training.trial import render_tile_pool
 
 pytestmark = pytest.mark.usefixtures("cache_directory")

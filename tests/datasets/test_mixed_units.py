@@ -108,3 +108,10 @@ def test_quantization_steps_of_different_bands_are_not_compared(tmp_path, images
     elevation_m[::3] = 0
     scenario = write_source(tmp_path, np.stack([elevation_m, reflectance, reflectance], axis=3))
     assert len(load_dataset(scenario).training_images) == 21
+
+
+def test_resampled_class_in_another_unit_loads_like_a_dark_class(tmp_path, images):
+    """A documented limit: linear radar backscatter of water and of cities has the same values."""
+    images[::3] /= 10_000
+    images = (images + np.roll(images, 1, axis=2) * np.float32(np.pi)) / np.float32(1 + np.pi)
+    assert load_dataset(write_source(tmp_path, images)).spec.class_count == 3

@@ -8,7 +8,7 @@ from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.images import load_tiles
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.export import read_metadata, save_model
+from orbital_rebalancer.training.models.export import read_metadata, save_model
 
 NUMBERS = np.random.default_rng(0).integers(200, 3000, (10, 10), np.uint16)
 REFLECTANCES = NUMBERS.astype(np.float32) / 10_000

@@ -6,9 +6,9 @@ import numpy as np
 import psutil
 import pytest
 
-from orbital_rebalancer.base import parallel
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes import parallel
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets import archive as archive_module
 from orbital_rebalancer.datasets import cache, provisioning

@@ -8,7 +8,7 @@ import zipfile
 import numpy as np
 import psutil
 import pytest
-from cgroup_support import emulate_cgroup
+from support.cgroups import emulate_cgroup
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets import large_arrays

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from orbit_support import build_mesh_job
-from world_support import record_job
+from support.orbit_jobs import build_mesh_job
+from support.true_worlds import record_job
 
 from orbital_rebalancer import Algorithm
 from orbital_rebalancer.records.history import Trained, UpdateCorrupted
@@ -12,7 +12,7 @@ from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.training import client_round
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
-from orbital_rebalancer.training.corruption import MAX_DOMINANCE, flip_bit, remove_outlier
+from orbital_rebalancer.training.codecs.corruption import MAX_DOMINANCE, flip_bit, remove_outlier
 
 
 def list_events(run, event_type):
@@ -49,6 +49,7 @@ def test_single_outlier_is_removed(value):
     assert remove_outlier(np.array([1, value, -2], np.float32)).tolist() == [1, 0, -2]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 def test_row_flips_only_the_next_update(tmp_path, aggregator):
     job = build_mesh_job(tmp_path, **{"training.aggregator": aggregator})
@@ -59,6 +60,7 @@ def test_row_flips_only_the_next_update(tmp_path, aggregator):
     assert sorted((e.satellite, e.epoch) for e in list_events(run, UpdateCorrupted)) == expected
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
 def test_named_algorithm_survives_the_worst_bit_in_every_update(tmp_path, monkeypatch, algorithm):
     def flip_exponent(layout, change, seed):
@@ -101,6 +103,7 @@ class TwoElementSgd(LocalSgd):
 two_elements = Algorithm(TwoElementSgd, ALGORITHMS["fedavgm"].server)
 
 
+@pytest.mark.simulated
 def test_valid_update_of_a_custom_algorithm_is_not_changed(tmp_path):
     settings = {"training.algorithm": f"{__name__}:two_elements", "training.horizon_s": 60}
     run = record_job(build_mesh_job(tmp_path, **settings))
@@ -108,6 +111,7 @@ def test_valid_update_of_a_custom_algorithm_is_not_changed(tmp_path):
     assert list_events(run, UpdateCorrupted) == []
 
 
+@pytest.mark.simulated
 def test_error_inside_a_custom_algorithm_is_repaired(tmp_path):
     settings = {"training.algorithm": f"{__name__}:spiking", "training.horizon_s": 60}
     run = record_job(build_mesh_job(tmp_path, **settings))

@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
-from checker.recording import get_codes
-from orbit_support import build_mesh_job
-from world_support import record_job
+from support.orbit_jobs import build_mesh_job
+from support.recording import get_codes
+from support.true_worlds import record_job
 
-from orbital_rebalancer.checker.bursts import BurstCheck
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.traffic.bursts import BurstCheck
 from orbital_rebalancer.execution.bursts import LinkBursts, SatelliteOutages
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
@@ -100,6 +100,7 @@ def test_satellite_in_an_outage_has_no_carrier():
     assert any(gate.has_carrier(node, 999, 501) for node in nodes)
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 def test_run_with_bursts_passes_check(tmp_path, aggregator):
     run = record_job(build_mesh_job(tmp_path, **SHARES, **{"training.aggregator": aggregator}))
@@ -110,6 +111,7 @@ def test_run_with_bursts_passes_check(tmp_path, aggregator):
     assert "fault-mismatch" in get_codes(run.check())
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("key", "code"),
     [
@@ -124,6 +126,7 @@ def test_check_finds_a_run_that_ignored_a_share(tmp_path, key, code):
     assert code in get_codes(run.check())
 
 
+@pytest.mark.simulated
 def test_random_faults_per_hour_count_each_second_once(tmp_path):
     job = build_mesh_job(tmp_path)
     plan = record_job(job).find_record(Plan, lambda plan: len(plan.schedule.training))

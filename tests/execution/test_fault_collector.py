@@ -74,5 +74,5 @@ def test_equal_failures_count_separately_and_keep_their_ids():
 
 def test_disk_fault_counts_once_its_damage_is_applied():
     event = FaultInjected("row-0", "corrupt_disk", (0,), False, 5.0, 0.0)
-    assert collect_faults(event).list_struck_faults() == []
-    assert len(collect_faults(event, *CORRUPTION).list_struck_faults()) == 1
+    assert collect_faults(event).list_applied_faults() == []
+    assert len(collect_faults(event, *CORRUPTION).list_applied_faults()) == 1

@@ -4,10 +4,10 @@ import math
 
 import numpy as np
 import pytest
-from checker.recording import get_codes
-from long_transfers import build_chain_settings
-from orbit_support import build_mesh_job
-from world_support import build_rate_fault, record_job
+from support.long_transfers import build_chain_settings
+from support.orbit_jobs import build_mesh_job
+from support.recording import get_codes
+from support.true_worlds import build_rate_fault, record_job
 
 from orbital_rebalancer.constellation.true_battery import TrueBattery
 from orbital_rebalancer.constellation.true_rates import FactorProfile
@@ -35,6 +35,7 @@ def list_own_events(run, event_type):
     return [e for e in run.events if type(e) is event_type and e.satellite == SATELLITE]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("factor", [0.0, 0.4])
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_satellite_pauses_at_its_reserve_and_returns(tmp_path, aggregator, factor):
@@ -46,6 +47,7 @@ def test_satellite_pauses_at_its_reserve_and_returns(tmp_path, aggregator, facto
     assert 0 < counts[2] < 6 if factor else counts[2] == 0  # of 7 rounds
 
 
+@pytest.mark.simulated
 def test_satellite_stops_work_that_it_had_admitted(tmp_path):
     """The income fails within a plan, and the plan's debit assumed it."""
     settings = WEAK_BATTERY | {"energy.allowance_wh_per_orbit": 400, "energy.idle_w": 200}
@@ -59,6 +61,7 @@ def test_satellite_stops_work_that_it_had_admitted(tmp_path):
     assert training.epoch not in [event.epoch for event in list_own_events(run, Trained)]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_check_finds_a_gauge_that_shows_the_forecast(tmp_path, monkeypatch, aggregator):
     monkeypatch.setattr(TrueBattery, "_list_shortfalls", lambda *_: [])
@@ -68,6 +71,7 @@ def test_check_finds_a_gauge_that_shows_the_forecast(tmp_path, monkeypatch, aggr
     }
 
 
+@pytest.mark.simulated
 def test_check_finds_work_that_continues_at_the_reserve(tmp_path, monkeypatch):
     monkeypatch.setattr(TrueBattery, "forecast_margin_wh", lambda *_: 0.0)
     assert record_outage(tmp_path, "ground").check().violations == []  # the shutdown alone suffices
@@ -75,6 +79,7 @@ def test_check_finds_work_that_continues_at_the_reserve(tmp_path, monkeypatch):
     assert get_codes(record_outage(tmp_path, "ground").check()) == {"below-reserve"}
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_shutdown_excuses_only_the_income_that_was_lost(tmp_path, aggregator):
     """The added load of 1 Wh overlaps no action, and the fault has cost 0.003 Wh."""
@@ -95,6 +100,7 @@ def test_shut_down_satellite_draws_no_idle_load(tmp_path):
     assert battery.debit_loads(48.3, 0, 1010, [], [])[0] == pytest.approx(48 + gain_wh)
 
 
+@pytest.mark.simulated
 def test_reserved_hop_pauses_during_a_shutdown(tmp_path):
     """The satellite is out of reach then, and executes its last plan alone."""
     battery = {"energy.battery_wh": 49, "energy.initial_wh": 49, "energy.idle_w": 150}

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-from checker.recording import get_codes
 from msgspec.structs import replace
-from orbit_support import build_mesh_job
-from world_support import build_rate_fault, record_job
+from support.orbit_jobs import build_mesh_job
+from support.recording import get_codes
+from support.true_worlds import build_rate_fault, record_job
 
 import orbital_rebalancer
 from orbital_rebalancer.planning.scheduling.links import get_leader_links
@@ -40,6 +40,7 @@ def build_scenario(directory, target, factor, settings):
     return orbital_rebalancer.load_scenario(None, overrides)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("settings", "factor"), [(GROUND_LEADER, 0.9), (ORBIT_LEADER, 0.1)], ids=["ground", "orbit"]
 )
@@ -51,6 +52,19 @@ def test_job_trains_when_all_links_are_slow(tmp_path, settings, factor):
     assert orbital_rebalancer.check(result).violations == []
 
 
+@pytest.mark.processes
+def test_station_does_not_measure_a_hop_that_ends_after_the_commit(tmp_path):
+    (path := tmp_path / "faults.csv").write_text(
+        "time_s,kind,target,duration_s,factor\n4,slow_link,all,99,0.3"
+    )
+    downlink = {"planner.policy": "downlink", "ground.tiles_per_s": 20, "data.tile_bytes": 1e7}
+    overrides = SETTINGS | downlink | {"faults.schedule": str(path), "training.horizon_s": 6}
+    scenario = orbital_rebalancer.load_scenario(None, overrides)
+    result = orbital_rebalancer.run(scenario, tmp_path / "run", engine="in-process")
+    assert result.transfers.query("epoch == 1")["end_s"].max() > 4
+    assert orbital_rebalancer.check(result).violations == []
+
+
 def record_slow_stations(directory, factor, end_s):
     job = build_mesh_job(directory, **{"training.aggregator": "ground", "training.horizon_s": 200})
     return record_job(
@@ -58,6 +72,7 @@ def record_slow_stations(directory, factor, end_s):
     )
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("factor", [0.99, 0.1])
 def test_slow_uplinks_cost_one_epoch_and_blame_no_satellite(tmp_path, factor):
     run = record_slow_stations(tmp_path, factor, 100)
@@ -70,6 +85,7 @@ def test_slow_uplinks_cost_one_epoch_and_blame_no_satellite(tmp_path, factor):
     assert get_codes(run.check()) == set()
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("rate", [(4, 4, 0.4), (6, 6, 0.5), (2, 4, 0.5)])
 def test_check_finds_a_rate_that_no_station_measured(tmp_path, rate):
     run = record_slow_stations(tmp_path, 0.5, 9000)

@@ -2,17 +2,17 @@
 
 import numpy as np
 import pytest
-from checker.recording import get_codes
 from msgspec.structs import replace
-from orbit_support import build_mesh_job
-from world_support import build_rate_fault, record_job
+from support.orbit_jobs import build_mesh_job
+from support.recording import get_codes
+from support.true_worlds import build_rate_fault, record_job
 
 from orbital_rebalancer.constellation.true_rates import FactorProfile, TrueRates
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.planning.scheduling.links import get_leader_links
-from orbital_rebalancer.protocol import committed_state
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.local_round import limit_quotas
+from orbital_rebalancer.protocol.satellite.local_round import limit_quotas
+from orbital_rebalancer.protocol.state import committed_state
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import FaultInjected, ParcelSent, Trained
 from orbital_rebalancer.records.log import Commit, Plan
@@ -66,6 +66,7 @@ def test_finished_samples_keep_the_mix_of_classes():
     assert np.mean(counts, axis=0) == pytest.approx([4.5, 0.5, 0], abs=0.06)
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_throttled_satellites_send_what_they_finished_and_then_get_time(tmp_path, aggregator):
     run = record_fault(tmp_path, aggregator, "slow_processor", SATELLITES, 30, 120, 0.5)
@@ -83,6 +84,7 @@ def test_throttled_satellites_send_what_they_finished_and_then_get_time(tmp_path
     assert np.mean(durations_s[2]) == pytest.approx(np.mean(durations_s[0]), rel=0.1)
 
 
+@pytest.mark.simulated
 def test_job_continues_after_all_processors_have_stopped(tmp_path):
     run = record_fault(tmp_path, "orbit", "slow_processor", SATELLITES, 30, 100, 0.0)
     assert run.check().violations == []
@@ -90,6 +92,7 @@ def test_job_continues_after_all_processors_have_stopped(tmp_path):
     assert len(list_rounds(run, 100, 150)) >= 3
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_later_plans_use_the_measured_link_rate(tmp_path, aggregator):
     run = record_fault(tmp_path, aggregator, "slow_link", SATELLITES, 30, 500, 0.25)
@@ -107,6 +110,7 @@ def test_later_plans_use_the_measured_link_rate(tmp_path, aggregator):
         )
 
 
+@pytest.mark.simulated
 def test_parcel_on_a_slow_link_arrives_late(tmp_path):
     run = record_fault(tmp_path, "orbit", "slow_link", (2, 3, 4, 5), 0, 500, 0.1)
     assert run.check().violations == []
@@ -119,6 +123,7 @@ def test_parcel_on_a_slow_link_arrives_late(tmp_path):
     assert "rate-exceeded" in get_codes(run.check())
 
 
+@pytest.mark.simulated
 def test_recorded_fault_cannot_raise_a_rate(tmp_path):
     run = record_fault(tmp_path, "orbit", "slow_link", (2, 3, 4, 5), 0, 500, 0.1)
     index, fault = run.find_event(FaultInjected)
@@ -130,6 +135,7 @@ def test_recorded_fault_cannot_raise_a_rate(tmp_path):
     assert "rate-exceeded" in get_codes(run.check())
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", AGGREGATORS)
 def test_check_finds_a_slow_charge_after_a_report_of_full_speed(tmp_path, monkeypatch, aggregator):
     update_slow_rates = committed_state.update_slow_rates
@@ -140,20 +146,24 @@ def test_check_finds_a_slow_charge_after_a_report_of_full_speed(tmp_path, monkey
     assert get_codes(run.check()) == {"wrong-training-charge"}
 
 
+@pytest.mark.simulated
 def test_check_finds_a_hop_at_the_planned_rate(tmp_path, monkeypatch):
     monkeypatch.setattr(FaultGate, "_is_late", lambda *_: False)
     run = record_fault(tmp_path, "ground", "slow_link", SATELLITES, 30, 100, 0.5)
     assert get_codes(run.check()) == {"rate-exceeded"}
 
 
+@pytest.mark.simulated
 def test_check_finds_training_at_the_planned_speed(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        "orbital_rebalancer.protocol.satellite.limit_quotas", lambda quotas, *_: quotas
+        "orbital_rebalancer.protocol.satellite.state_machine.limit_quotas",
+        lambda quotas, *_: quotas,
     )
     run = record_fault(tmp_path, "ground", "slow_processor", (1,), 30, 100, 0.9)
     assert get_codes(run.check()) == {"training-too-fast"}
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("rate", [(1, 1, 0.25), (2, 2, 0.5), (1, 2, 0.5)])
 def test_check_finds_a_rate_that_no_report_measured(tmp_path, rate):
     run = record_fault(tmp_path, "ground", "slow_processor", (1,), 30, 100, 0.5)

@@ -3,12 +3,14 @@
 from random import Random
 
 import pytest
-from orbit_support import build_cluster, build_mesh_job, get_violation_codes
-from world_support import build_rate_fault
+from support.orbit_jobs import build_cluster, build_mesh_job, get_violation_codes
+from support.true_worlds import build_rate_fault
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.scenario.faults import Fault
+
+pytestmark = pytest.mark.simulated
 
 SETTINGS = {
     "energy.initial_wh": 48.3,

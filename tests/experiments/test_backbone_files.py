@@ -1,9 +1,12 @@
 """A grid's result depends on the files that a factory reads with safetensors."""
 
 import numpy as np
+import pytest
 import safetensors.numpy
 
 import orbital_rebalancer as orbital
+
+pytestmark = pytest.mark.processes
 
 SCENARIO = """
 constellation = { planes = 3, satellites_per_plane = 3, altitude_km = 8000 }

@@ -2,14 +2,14 @@ import json
 import subprocess
 
 import pytest
-from cli_runner import COMMAND
-from planning.scheduling_worlds import build_sgd_predictor
+from support.commands import COMMAND
+from support.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.experiments.calibrate import calibrate
+from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.prediction import trials
 from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 from orbital_rebalancer.training import trial
 from orbital_rebalancer.training.recipes import build_recipe
@@ -49,6 +49,7 @@ def test_calibration_corrects_the_prediction_of_a_new_seed(tmp_path):
     assert calibrated == pytest.approx(actual, rel=0.3)
 
 
+@pytest.mark.processes
 def test_the_command_writes_the_same_file_for_any_job_count(tmp_path):
     command = [*COMMAND, "calibrate", "--json", "--repeats", "1"]
     command += [f"--set={key}={value}" for key, value in OVERRIDES.items()]

@@ -2,8 +2,8 @@ import math
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from scipy import stats
+from support.commands import QUICK_OPTIONS, run_command
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.compare import compute_ratios
@@ -111,6 +111,7 @@ def test_start_time_depends_on_the_seed_but_not_on_the_policy():
     assert get_start_time("none", 1, contacts="contacts.csv") is None
 
 
+@pytest.mark.processes
 def test_algorithms_are_compared_with_their_energy_and_accuracy(tmp_path):
     options = ["--policies", "none", "--algorithms", "fedavg,fedavgm", "--seeds", 1]
     output = run_command("compare", *QUICK_OPTIONS, *options, "--output", tmp_path).stdout

@@ -5,8 +5,8 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cli_runner import run_command, run_json_command
 from scipy import stats
+from support.commands import run_command, run_json_command
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.base.durations import parse_duration
@@ -42,6 +42,7 @@ def finished_run(request, tmp_path_factory):
     return directory, summary
 
 
+@pytest.mark.processes
 def test_job_ignores_its_target_and_delivers_the_best_version(finished_run):
     directory, summary = finished_run
     assert (summary["outcome"], summary["verdict"]) == ("horizon", "passed")
@@ -58,6 +59,7 @@ def test_job_ignores_its_target_and_delivers_the_best_version(finished_run):
     assert read_column(table, "mission_time_s")[-1] <= 20
 
 
+@pytest.mark.processes
 def test_resume_extends_the_duration_and_check_verifies_the_version(finished_run, tmp_path):
     directory, summary = finished_run
     copy = shutil.copytree(directory, tmp_path / "copy")
@@ -69,9 +71,12 @@ def test_resume_extends_the_duration_and_check_verifies_the_version(finished_run
     assert [item["code"] for item in orbital.check(copy).violations] == ["summary-mismatch"]
 
 
+@pytest.mark.processes
 def test_compare_at_times_runs_until_the_last_and_is_reported(tmp_path):
     options = ["--policies=none,full", "--seeds=1-2", "--times=0.1min,12", "--output", tmp_path]
-    comparison = run_json_command("compare", *SMALL_JOB, *options)
+    process = run_command("compare", *SMALL_JOB, *options, "--json")
+    assert process.stderr.count("reached the horizon, test accuracy") == 4
+    comparison = json.loads(process.stdout)
     assert comparison["status_counts"] == {"reached": 4}
     assert [(row["mission_time_s"], row["policy"]) for row in comparison["accuracies"]] == [
         (6, "none"), (6, "full"), (12, "none"), (12, "full"),
@@ -156,6 +161,7 @@ def test_invalid_duration_is_refused(text):
         parse_duration("--times", text)
 
 
+@pytest.mark.processes
 def test_forecast_lasts_until_the_horizon_or_the_budget():
     options = [*SMALL_JOB[2:-1], "--set=training.objective=accuracy", "--policy=none"]
     plan = run_json_command("plan", *options, "--set=training.horizon_s=20000")
@@ -171,6 +177,7 @@ def test_forecast_lasts_until_the_horizon_or_the_budget():
     assert limited["forecast_end_s"] == pytest.approx(10000, rel=0.2)
 
 
+@pytest.mark.processes
 def test_report_of_a_run_names_no_target(finished_run, tmp_path):
     run_command("report", finished_run[0], "--output", tmp_path / "page.html")
     page = (tmp_path / "page.html").read_text()

@@ -3,10 +3,12 @@
 import csv
 
 import pytest
-from cli_runner import run_command, run_json_command
+from support.commands import run_command, run_json_command
 
 import orbital_rebalancer
 from orbital_rebalancer.base.errors import InputError
+
+pytestmark = pytest.mark.processes
 
 SETTINGS = {
     "constellation.planes": 2,

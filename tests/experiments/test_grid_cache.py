@@ -7,7 +7,7 @@ from functools import partial
 
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS, wait_until
+from support.commands import QUICK_OPTIONS, wait_until
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
@@ -15,8 +15,10 @@ from orbital_rebalancer.base.file_lock import is_locked, lock_file
 from orbital_rebalancer.experiments import grid
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.results.status import get_cell_lock_path, read_status
 from orbital_rebalancer.runs.resume import resume_run
-from orbital_rebalancer.runs.status import get_cell_lock_path, read_status
+
+pytestmark = pytest.mark.processes
 
 POLICY = """
 import os, signal, threading, traceback

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS, TEST_SCENARIO_PATH, run_json_command
+from support.commands import QUICK_OPTIONS, TEST_SCENARIO_PATH, run_json_command
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.datasets import cache
@@ -20,7 +20,7 @@ from orbital_rebalancer.experiments import grid
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.report.writer import write_report
-from orbital_rebalancer.runs.status import read_status
+from orbital_rebalancer.results.status import read_status
 
 QUICK_OVERRIDES = QUICK_OPTIONS[1::2]
 POLICY = """
@@ -60,6 +60,7 @@ def sweep_seeds(seeds, directory="grid", **options):
     return run_sweep(scenario, {}, seeds, options=options)
 
 
+@pytest.mark.processes
 def test_outdated_run_moves_to_the_archive_and_shares_no_file_with_the_new_one():
     first = sweep_floor(2, keep_runs=True)
     table = Path("grid/results.csv").read_bytes()
@@ -73,6 +74,7 @@ def test_outdated_run_moves_to_the_archive_and_shares_no_file_with_the_new_one()
     assert orbital.check(run).passed
 
 
+@pytest.mark.processes
 def test_failed_repetition_is_failed_in_the_status_and_the_report():
     sweep_floor(2)
     row = sweep_floor("20.5")
@@ -82,6 +84,7 @@ def test_failed_repetition_is_failed_in_the_status_and_the_report():
     assert "1 failed · Not checked" in write_report(Path("grid")).read_text()
 
 
+@pytest.mark.processes
 def test_edits_during_a_grid_and_before_keep_runs_are_kept():
     (row,) = sweep_seeds([1])["runs"]
     rounds_path = Path("grid/runs", row["run_id"], "rounds.csv")
@@ -95,6 +98,7 @@ def test_edits_during_a_grid_and_before_keep_runs_are_kept():
     assert rounds_path.with_name("previous-1-rounds.csv").read_text() == "edited rounds"
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("seed_lists", [[[5], [4, 5]], [[4, 5]], [[5, 4]]])
 def test_infeasibility_of_one_seed_says_nothing_about_another(seed_lists):
     """The start time of seed 4 has an eclipse that energy.idle_w = 15 cannot afford."""
@@ -109,6 +113,7 @@ def test_infeasibility_of_one_seed_says_nothing_about_another(seed_lists):
     assert runs["verdict"][5] == "passed"
 
 
+@pytest.mark.processes
 def test_unwritable_cache_is_no_infeasibility(monkeypatch):
     scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
     orbital.sweep(scenario, {"data.split_seed": [0]}, output="grid")
@@ -129,6 +134,7 @@ def test_unwritable_cache_is_no_infeasibility(monkeypatch):
     assert orbital.sweep(scenario, axes, output="grid").status_counts == {"reached": 2}
 
 
+@pytest.mark.processes
 def test_shard_does_not_archive_the_run_that_another_shard_has_repeated(monkeypatch):
     run_id = sweep_floor(2)["run_id"]
     Path("floor.txt").write_text("20")
@@ -164,6 +170,7 @@ def test_shard_does_not_archive_the_run_that_another_shard_has_repeated(monkeypa
     assert [path.name for path in Path("grid").glob("previous-*")] == ["previous-1"]
 
 
+@pytest.mark.processes
 def test_runs_of_shards_merge_in_a_new_directory():
     for index in range(2):
         sweep_seeds([1, 2], f"shard-{index}", shard_index=index, shard_count=2)
@@ -176,6 +183,7 @@ def test_runs_of_shards_merge_in_a_new_directory():
         sweep_seeds([1], "project")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("interface", ["compare", "sweep", "api"])
 def test_override_prevails_over_the_variants_of_a_grid(interface):
     variant = "\n[variants.static]\nplanner.policy = 'none'\ndata.tile_bytes = 5e3\n"
@@ -192,6 +200,7 @@ def test_override_prevails_over_the_variants_of_a_grid(interface):
     assert (stored.data.tile_bytes, stored.planner.policy) == (1e4, "none")
 
 
+@pytest.mark.processes
 def test_report_accepts_an_axis_of_tables_and_counts_incomplete_runs():
     Path("faults.csv").write_text("time_s,kind,target,duration_s\n1,wipe_disk,sat3,0\n")
     overrides = [*QUICK_OVERRIDES, "faults.schedule=faults.csv", "planner.policy=none"]
@@ -203,6 +212,7 @@ def test_report_accepts_an_axis_of_tables_and_counts_incomplete_runs():
     assert "1 incomplete · Check passed on 1 of 2 runs" in html
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("is_in_first_project", [False, True])
 def test_each_scenario_uses_the_module_beside_it(is_in_first_project, tmp_path, monkeypatch):
     overrides = [*QUICK_OVERRIDES, "planner.policy=project_floor:compute_demand"]
@@ -222,6 +232,7 @@ def test_each_scenario_uses_the_module_beside_it(is_in_first_project, tmp_path, 
     assert (orbital.sweep(second, axes).runs["moved_tile_count"] > 0).tolist() == [False, True]
 
 
+@pytest.mark.processes
 def test_directory_that_the_script_adds_after_a_scenario_reaches_the_worker(tmp_path):
     Path("first").mkdir()
     Path("first/shared_floor.py").write_text(POLICY.format(floor=20))
@@ -232,6 +243,7 @@ def test_directory_that_the_script_adds_after_a_scenario_reaches_the_worker(tmp_
     assert orbital.plan(orbital.load_scenario(None, overrides)).moved_tile_count > 0
 
 
+@pytest.mark.processes
 def test_seed_axis_gives_the_runs_of_the_seed_list():
     scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
     listed = orbital.sweep(scenario, {}, [1], output="grid").runs
@@ -239,6 +251,7 @@ def test_seed_axis_gives_the_runs_of_the_seed_list():
     assert varied["run_id"].tolist() == listed["run_id"].tolist()
 
 
+@pytest.mark.processes
 def test_calibration_for_another_accuracy_is_refused_and_no_miss():
     options = [*QUICK_OPTIONS, "--set=training.model=mlp"]
     run_json_command("calibrate", *options, "--output=calibration.json")
@@ -247,6 +260,7 @@ def test_calibration_for_another_accuracy_is_refused_and_no_miss():
         orbital.compare(orbital.load_scenario(None, overrides), ["none"], [1], accuracies=[0.4])
 
 
+@pytest.mark.processes
 def test_comparison_accepts_arrays_and_a_single_accuracy():
     scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
     algorithms = np.array(["soap", "kfac"])
@@ -265,6 +279,7 @@ def test_comparison_refuses_arguments_of_another_type(name, value):
         orbital.compare(**{name: value})
 
 
+@pytest.mark.processes
 def test_cell_that_another_attempt_has_overwritten_is_repeated():
     for directory in ("grid", "other"):
         sweep_seeds([1], directory)
@@ -282,6 +297,7 @@ def test_cell_that_another_attempt_has_overwritten_is_repeated():
     assert len(rounds_path.read_text().splitlines()) == len(expected.splitlines())
 
 
+@pytest.mark.processes
 def test_kept_run_with_another_result_archives_the_first():
     scenario = orbital.load_scenario(None, [*QUICK_OVERRIDES, "planner.planning_s=measured"])
     run_sweep(scenario, {}, [1], options=GridOptions(output_directory=Path("grid")))
@@ -293,6 +309,7 @@ def test_kept_run_with_another_result_archives_the_first():
     assert read_status(Path("grid"))["state"] == "finished"
 
 
+@pytest.mark.processes
 def test_overlapping_commands_keep_both_tables():
     def run_other_command(results, index):
         if index is None:
@@ -305,6 +322,7 @@ def test_overlapping_commands_keep_both_tables():
         assert pandas.read_csv(directory / "results.csv")["seed"].tolist() == [seed]
 
 
+@pytest.mark.processes
 def test_disk_that_fills_after_the_validation_stops_the_grid(monkeypatch):
     Path("hooks").mkdir()
     Path("hooks/sitecustomize.py").write_text(

@@ -3,8 +3,10 @@
 import pytest
 
 from orbital_rebalancer.experiments import preflight
-from orbital_rebalancer.runs.resources import AvailableResources
+from orbital_rebalancer.jobs.preview.resources import AvailableResources
 from orbital_rebalancer.scenario.loader import load_scenario
+
+pytestmark = pytest.mark.processes
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 import pytest
 
-from orbital_rebalancer.experiments.ranking import rank_comparison, rank_sweep
+from orbital_rebalancer.experiments.ranking import rank_accuracies, rank_comparison, rank_sweep
 
 
 def build_rows(name, times_s, target_accuracy=0.8):
@@ -34,6 +34,12 @@ def test_the_winner_needs_fewer_misses_or_a_paired_interval_above_1(first_s, sec
     assert rank_comparison(rows).headline == headline
 
 
+def test_times_that_differ_below_the_printed_precision_tie():
+    rows = build_rows("a", [100, 200]) + build_rows("b", [100.0002, 200.0004])
+    assert rank_comparison(rows) == rank_comparison(rows[:2] + build_rows("b", [100, 200]))
+    assert rank_comparison(rows).winners == ["a", "b"]
+
+
 def test_different_targets_and_violated_runs_have_no_winner():
     assert rank_comparison(build_rows("a", [1], 0.5) + build_rows("b", [9])).winners == []
     violated = build_rows("a", [1])[0] | {"status": "violated"}
@@ -51,3 +57,9 @@ def test_a_sweep_ranks_the_policies_at_each_value():
         "ground.rate_bps = 1,000": ["a"],
         "ground.rate_bps = 1,000,000": ["b"],
     }
+
+
+def test_equal_differences_of_accuracy_claim_no_confidence_interval():
+    ranking = rank_accuracies({"a": {1: 0.5625, 2: 0.4}, "b": {1: 0.5, 2: 0.3375}})
+    assert ranking.headline == "a wins on these seeds."
+    assert "95%" not in ranking.explanation

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from cli_runner import QUICK_OPTIONS, run_json_command
+from support.commands import QUICK_OPTIONS, run_json_command
 
 from orbital_rebalancer.experiments import read_files
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -122,6 +122,7 @@ def test_variable_counts_in_any_module_that_names_it(name, monkeypatch):
     assert not read_files.is_environment_unchanged(hashes)
 
 
+@pytest.mark.processes
 def test_pilot_follows_a_file_that_the_model_reads(monkeypatch, tmp_path):
     Path("width_model.py").write_text(
         "from torch import nn\n"

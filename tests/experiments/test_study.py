@@ -1,11 +1,12 @@
 """The small version of examples/study.toml, under faults and `resume`."""
 
-from pathlib import Path
-
 import pytest
-from cli_runner import run_json_command
+from support.commands import run_json_command
+from support.paths import REPOSITORY_ROOT
 
-STUDY = Path(__file__).parents[2] / "examples" / "study.toml"
+pytestmark = pytest.mark.processes
+
+STUDY = REPOSITORY_ROOT / "examples" / "study.toml"
 FAULTS = """time_s,kind,target,duration_s
 20,crash,sat1;sat4;sat7;sat10,15
 60,pause,sat0;sat3;sat6;sat9,10
@@ -15,7 +16,7 @@ FAULTS = """time_s,kind,target,duration_s
 
 @pytest.mark.parametrize("variant", ["planned", "fedbuff", "downlink"])
 def test_a_method_trains_on_captured_tiles_under_faults_and_resumes(variant, tmp_path):
-    """docs/study.md runs the other methods."""
+    """docs/guides/study.md runs the other methods."""
     (schedule := tmp_path / "faults.csv").write_text(FAULTS)
     options = ["--variant=small", f"--variant={variant}", f"--set=faults.schedule={schedule}"]
     options += ["--set=training.horizon_s=50", "--engine=in-process", "--output", tmp_path / "run"]

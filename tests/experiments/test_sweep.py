@@ -27,6 +27,7 @@ def test_axis_values_are_read_like_overrides():
     ]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("axes", "expected"),
     [

@@ -15,6 +15,8 @@ from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
+pytestmark = pytest.mark.simulated
+
 EPOCH_COUNT = 4
 MODEL_TOLERANCE = 0.02
 """Relative to the norm of the change of the parameters. BLAS kernels round differently."""

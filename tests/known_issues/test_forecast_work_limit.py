@@ -1,10 +1,11 @@
 """Open bug: a roll-out extrapolates from too few of the rounds that outlast a pass."""
 
 import pytest
-from known_issues.support import guard_setup, mark_known_issue
-from planning.test_verification import build_pair_case, build_planner
+from support.known_issues import guard_setup, mark_known_issue
+from support.scheduling_worlds import build_planner
+from support.search_cases import build_pair_case
 
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.forecast.run_forecast import forecast_run
 
 
 @mark_known_issue("the extrapolation assumes that the later passes resemble the first ones")

@@ -1,8 +1,8 @@
-"""Open bugs in planning, handovers and quantization."""
+"""Open bugs in planning, leadership transfers and quantization."""
 
 import numpy as np
-from known_issues.support import guard_setup, mark_known_issue
-from planning.scheduling_worlds import build_table_world, connect_pairs, run_epochs
+from support.known_issues import guard_setup, mark_known_issue
+from support.scheduling_worlds import build_table_world, connect_pairs, run_epochs
 
 
 @mark_known_issue("the limit on a plan's age yields for satellites that no newer plan can reach")

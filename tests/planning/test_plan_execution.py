@@ -5,12 +5,12 @@ from itertools import combinations
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs, run_epochs
+from support.scheduling_worlds import build_planner, build_table_world, connect_pairs, run_epochs
 
-from orbital_rebalancer.planning.actions import Action
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner_state import PlannerState, decode_state
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.search.actions import Action
 from orbital_rebalancer.records.arrays import HopKind
 
 AUTO = {"training.min_participation": "auto", "training.algorithm": "shampoo"}

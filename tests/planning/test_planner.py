@@ -3,10 +3,10 @@
 import msgspec
 import numpy as np
 import pytest
-from planning.scheduling_worlds import build_planner, build_walker_case, run_epochs
+from support.scheduling_worlds import build_planner, build_walker_case, run_epochs
 
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
 

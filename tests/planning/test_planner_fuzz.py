@@ -5,11 +5,11 @@ import os
 import msgspec
 import numpy as np
 import pytest
-from planning.schedule_validator import validate_schedule
-from planning.scheduling_worlds import build_planner, build_random_case
+from support.schedule_validator import validate_schedule
+from support.scheduling_worlds import build_planner, build_random_case
 
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 
 SEED_COUNT = int(os.environ.get("PLANNER_FUZZ_SEEDS", 40))
 POLICIES = ("planned", "none", "full", "full-first", "floor:100")

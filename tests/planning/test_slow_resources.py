@@ -5,7 +5,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from planning.scheduling_worlds import (
+from support.scheduling_worlds import (
     build_planner,
     build_scenario,
     build_table_world,
@@ -15,9 +15,9 @@ from planning.scheduling_worlds import (
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.scheduling.links import get_links, search_arrivals
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
-from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 AUTO = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
 

@@ -6,16 +6,16 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.attempt import ConflictError
-from orbital_rebalancer.protocol.leader import Leader
-from orbital_rebalancer.protocol.lookahead import Lookahead
+from orbital_rebalancer.protocol.ground.leader import Leader
+from orbital_rebalancer.protocol.leading.attempt import ConflictError
+from orbital_rebalancer.protocol.leading.lookahead import Lookahead
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     EncodedReports,
     PlanMessage,
     ReportMessage,
 )
-from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.satellite.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import HOP
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, Sent, Trained
@@ -23,7 +23,9 @@ from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
-from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.codecs.packing import add_updates
+
+pytestmark = pytest.mark.simulated
 
 NO_TRANSFERS = {"planner.policy": "none"}
 

@@ -4,10 +4,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.lookahead import prepare_epoch
+from orbital_rebalancer.protocol.leading.lookahead import prepare_epoch
 from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Tag
-from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import (
     NODE_ROW,
     build_parts,
@@ -15,7 +13,9 @@ from orbital_rebalancer.protocol.plan_parts import (
     list_hops,
     read_first_part,
 )
-from orbital_rebalancer.protocol.retention import select_owned
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.ownership import compute_initial_ranges
+from orbital_rebalancer.protocol.state.retention import select_owned
 from orbital_rebalancer.records.arrays import DISPATCH, FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.simulation.jobs import JOB_OVERRIDES, build_custom_job

@@ -5,9 +5,8 @@ from random import Random
 
 import numpy as np
 import pytest
-from checker.recording import Recording
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -16,13 +15,16 @@ from orbit_support import (
     list_records,
     write_contacts,
 )
+from support.recording import Recording
 
-from orbital_rebalancer.planning import stage_choice, strategy
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning import stage_choice
+from orbital_rebalancer.planning.forecast.run_forecast import forecast_run
+from orbital_rebalancer.planning.search import strategy
 from orbital_rebalancer.records.log import Plan, Succession
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.simulation.driver import InProcessCluster
-from orbital_rebalancer.training import cost, stage_release, stages
+from orbital_rebalancer.training import cost, stage_release
+from orbital_rebalancer.training.models import stages
 
 pytest.importorskip("torch")
 SETTINGS = {
@@ -30,7 +32,7 @@ SETTINGS = {
     "planner.policy": "none",
     "training.algorithm": "auto",
     "training.horizon_s": 70,
-    "training.model": "pretrained_models:build_partly_frozen",
+    "training.model": "support.pretrained_models:build_partly_frozen",
     "training.preinstalled": True,
     "training.target_accuracy": 0.9,
 }
@@ -67,6 +69,7 @@ def list_visited_stages(cluster):
     return [stage for stage, _ in groupby(stages)]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 @pytest.mark.parametrize(
     "settings",
@@ -91,6 +94,7 @@ def test_only_the_first_broadcast_has_no_weights(tmp_path, aggregator, settings)
     assert get_violation_codes(cluster) == set()
 
 
+@pytest.mark.simulated
 def test_exact_training_gives_the_same_models_as_with_sent_weights(tmp_path):
     models = []
     for is_preinstalled in (False, True):
@@ -107,6 +111,7 @@ def test_exact_training_gives_the_same_models_as_with_sent_weights(tmp_path):
     assert len(models[0]) == 2 and np.array_equal(*models)
 
 
+@pytest.mark.simulated
 def test_first_lease_does_not_wait_for_an_uplink_of_the_model(tmp_path):
     """The model takes 160 s on the one uplink."""
     contacts, starts_s = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6"]), []
@@ -124,11 +129,12 @@ def test_first_lease_does_not_wait_for_an_uplink_of_the_model(tmp_path):
     assert starts_s[0] > 160 and starts_s[1] < 10
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 def test_job_solves_the_head_once_and_frees_the_taps_if_it_stalls(tmp_path, aggregator):
     settings = {
         "training.aggregator": aggregator,
-        "training.model": "pretrained_models:build_model",
+        "training.model": "support.pretrained_models:build_model",
     }
     cluster = run_job(build_mesh_job(tmp_path, **SETTINGS | settings))
     assert list_visited_stages(cluster) == ALL_STAGES
@@ -155,6 +161,7 @@ def test_forecast_prices_the_first_round_once(tmp_path):
     assert sent.round_count > 3 and 0.2 * round_s < saved_s < 1.5 * round_s
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("start_s", [2, 8, 24])
 @pytest.mark.parametrize(
     ("standbys", "kind", "targets"),
@@ -175,6 +182,7 @@ def test_failures_and_restarts_give_one_valid_run(tmp_path, start_s, standbys, k
     assert get_violation_codes(cluster) == set()
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("settings", "expected"),
     [
@@ -183,13 +191,14 @@ def test_failures_and_restarts_give_one_valid_run(tmp_path, start_s, standbys, k
     ],
 )
 def test_checker_rejects_omitted_weights_that_are_not_preinstalled(tmp_path, settings, expected):
-    settings = settings | {"training.model": "pretrained_models:build_model"}
+    settings = settings | {"training.model": "support.pretrained_models:build_model"}
     cluster = run_job(job := build_mesh_job(tmp_path, **SETTINGS | settings))
     training = replace(job.scenario.training, preinstalled=False)
     object.__setattr__(job, "scenario", replace(job.scenario, training=training))
     assert expected <= get_violation_codes(cluster)
 
 
+@pytest.mark.simulated
 def test_checker_rejects_a_tied_update_after_the_taps_were_free(tmp_path, monkeypatch):
     order = (Stage.TIED_UPDATE, Stage.WHOLE)
     monkeypatch.setattr(strategy, "list_stages", lambda *_: order)
@@ -205,6 +214,7 @@ def test_checker_rejects_a_tied_update_after_the_taps_were_free(tmp_path, monkey
     assert get_violation_codes(cluster) == {"wrong-base-model"}
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("module", "name"), [(stages, "_count_filter_flops"), (cost, "count_expansion_flops")]
 )
@@ -229,6 +239,7 @@ def list_messages(run, code):
     return [violation.message for violation in run.check().violations if violation.code == code]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("changes", "expected"),
     [
@@ -243,6 +254,7 @@ def test_checker_rejects_a_first_rounds_recipe_in_the_second(tmp_path, changes, 
     assert list_messages(run, "wrong-base-model") == [f"epoch 2: {expected}"]
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("changes", "expected"),
     [

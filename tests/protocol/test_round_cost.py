@@ -3,12 +3,14 @@
 from collections import Counter
 
 import pytest
-from orbit_support import build_cluster, build_fault, get_violation_codes
+from support.orbit_jobs import build_cluster, build_fault, get_violation_codes
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Sent
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.simulation.jobs import build_custom_job
+
+pytestmark = pytest.mark.simulated
 
 SETTINGS = {"planner.policy": "none", "planner.pilot": False, "training.samples_per_round": 1}
 

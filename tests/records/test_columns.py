@@ -68,3 +68,12 @@ def test_truncated_or_extended_data_is_refused():
     for malformed in [data[:stop] for stop in range(len(data))] + with_row_count:
         with pytest.raises(msgspec.DecodeError):
             decode(msgspec.msgpack.encode(msgspec.msgpack.Ext(code, malformed)))
+
+
+def test_cached_array_is_shared_with_no_caller():
+    payload = encode_packed(values := np.arange(1000))
+    decode(payload)[:] = 0
+    assert np.array_equal(decode(payload), values)
+    values[0] = 7
+    assert decode(encode_packed(values))[0] == 7
+    assert decode(encode_packed(values.view(np.float64))).dtype == np.float64

@@ -5,9 +5,9 @@ import shutil
 
 import numpy as np
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from playwright.sync_api import sync_playwright
-from report_names import CLASS_NAMES, SATELLITE_NAMES
+from support.commands import QUICK_OPTIONS, run_command
+from support.markup_names import CLASS_NAMES, SATELLITE_NAMES
 
 from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.scenario.tables import write_table

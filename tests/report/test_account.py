@@ -8,9 +8,11 @@ from xml.etree import ElementTree
 import numpy as np
 import pandas
 import pytest
-from cli_runner import run_command
+from support.commands import run_command
 
 import orbital_rebalancer as orbital
+
+pytestmark = pytest.mark.processes
 
 SCENARIO = """
 constellation = { planes = 4, satellites_per_plane = 4, altitude_km = 4000 }

@@ -3,10 +3,13 @@ from itertools import permutations
 
 import numpy as np
 import pandas
-from report_names import CLASS_NAMES, SATELLITE_NAMES
+import pytest
+from support.markup_names import CLASS_NAMES, SATELLITE_NAMES
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.scenario.loader import load_scenario
+
+pytestmark = pytest.mark.processes
 
 
 def move_slider(page, fraction):

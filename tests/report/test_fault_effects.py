@@ -8,8 +8,8 @@ import pytest
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import EpochData, RunData
-from orbital_rebalancer.runs.account.tile_account import TileFlows
-from orbital_rebalancer.runs.forks import UncommittedEpoch
+from orbital_rebalancer.results.account.tile_account import TileFlows
+from orbital_rebalancer.results.forks import UncommittedEpoch
 
 
 def build_epoch(end_s, missed=(0, 0), recovery_s=0, silent=(0, 0), lost_counts=(0, 0), **fields):
@@ -56,7 +56,15 @@ def list_effects(epochs, faults, later_counts=(0, 0), uncommitted_epochs=(), pol
     return list_fault_effects(run)
 
 
-def test_each_fault_has_its_rounds_and_their_costs():
+@pytest.mark.parametrize(
+    ("crash_duration_s", "expected"),
+    [
+        (10, [(2, 3, 4 + 5, 1, 0, True, 0, 0, 0.5, 1.5), (3, 3, 5, 0, 7, True, 6, 30, 0.5, 1.5)]),
+        (1, [(2, 3, 4, 1, 0, False, 0, 0, 0, 0), (3, 3, 10, 0, 7, False, 6, 30, 1, 3)]),
+    ],
+    ids=["crash_overlaps_the_failed_round", "crash_ends_before_it"],
+)
+def test_each_fault_has_its_rounds_and_their_costs(crash_duration_s, expected):
     epochs = [
         build_epoch(10),
         build_epoch(20, missed=(1, 0), recovery_s=4, silent=(1, 0)),
@@ -65,14 +73,13 @@ def test_each_fault_has_its_rounds_and_their_costs():
         build_epoch(50, recovery_s=3),
     ]
     faults = [
-        ("crash", (0,), 12, 10),
+        ("crash", (0,), 12, crash_duration_s),
         ("wipe_disk", (1,), 25, 0),
         ("pause", (), 41, 3),
         ("crash", (1,), 60, 0),
     ]
     assert [effect[4:14] for effect in list_effects(epochs, faults)] == [
-        (2, 3, 4 + 5, 1, 0, True, 0, 0, 0.5, 1.5),
-        (3, 3, 5, 0, 7, True, 6, 30, 0.5, 1.5),
+        *expected,
         (4, 4, 3, 0, 0, False, 0, 0, 0, 0),
         (None, None, 0, 0, 0, False, 0, 0, 0, 0),
     ]

@@ -4,7 +4,7 @@ import pytest
 
 from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.run_data import RunData
-from orbital_rebalancer.report.run_findings import build_badge, describe_payoff
+from orbital_rebalancer.report.run_findings import build_badge, describe_move_benefit
 from orbital_rebalancer.report.time_findings import (
     TIME_CAUSES,
     compare_ground_training,
@@ -49,21 +49,23 @@ def test_missing_tiles_are_in_the_badge():
         ((50, 90), 100, ["crash"], "One run cannot tell."),
     ],
 )
-def test_the_payoff_needs_the_run_and_its_forecast_to_agree(interval_s, own_s, faults, expected):
+def test_the_move_benefit_needs_the_run_and_its_forecast_to_agree(
+    interval_s, own_s, faults, expected
+):
     run = replace(EMPTY_RUN, summary=SUMMARY | {"moved_tile_count": 5}, faults=faults)
     baseline = TimeToTarget("none", "predicted", sum(interval_s) / 2, *interval_s, True)
     own = baseline._replace(policy="planned", mission_time_s=own_s)
-    assert describe_payoff(run, [own, baseline]).answer == expected
+    assert describe_move_benefit(run, [own, baseline]).answer == expected
 
 
 @pytest.mark.parametrize(
     ("low_s", "expected"), [(90, "One run cannot tell."), (110, "Probably yes.")]
 )
-def test_the_payoff_needs_the_interval_of_a_baseline_that_misses(low_s, expected):
+def test_the_move_benefit_needs_the_interval_of_a_baseline_that_misses(low_s, expected):
     run = replace(EMPTY_RUN, summary=SUMMARY | {"moved_tile_count": 5})
     own = TimeToTarget("planned", "predicted", 100, 70, 140, True)
     baseline = TimeToTarget("none", "predicted", 150, low_s, 200, False)
-    assert describe_payoff(run, [own, baseline]).answer == expected
+    assert describe_move_benefit(run, [own, baseline]).answer == expected
 
 
 @pytest.mark.parametrize(
@@ -78,7 +80,7 @@ def test_the_advised_comparison_has_a_policy_that_gives_another_job(
     policy, moved_tile_count, expected
 ):
     summary = SUMMARY | {"policy": policy, "moved_tile_count": moved_tile_count}
-    finding = describe_payoff(replace(EMPTY_RUN, summary=summary), [])
+    finding = describe_move_benefit(replace(EMPTY_RUN, summary=summary), [])
     assert finding.detail.endswith(f"compare --policies {expected}.")
 
 

@@ -3,9 +3,11 @@ import shutil
 
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
+from support.commands import QUICK_OPTIONS, run_command
 
 from orbital_rebalancer.report.writer import write_report
+
+pytestmark = pytest.mark.processes
 
 
 def test_comparison_exports_the_measured_results(comparison):

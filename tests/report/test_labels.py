@@ -3,13 +3,15 @@
 from itertools import combinations
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from matplotlib.backends.backend_agg import FigureCanvasAgg
 from matplotlib.figure import Figure
 from matplotlib.text import Text
+from support.commands import QUICK_OPTIONS, run_command
 
 from orbital_rebalancer.report import style
 from orbital_rebalancer.report.writer import write_report
+
+pytestmark = pytest.mark.processes
 
 
 @pytest.fixture(scope="module")

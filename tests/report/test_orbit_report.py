@@ -5,21 +5,23 @@ from types import SimpleNamespace
 import numpy as np
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from msgspec.structs import replace
+from support.commands import QUICK_OPTIONS, run_command
 
 import orbital_rebalancer as orbital
-from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import read_world
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_findings import list_caveats
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
-from orbital_rebalancer.runs.fault_history import read_loads
-from orbital_rebalancer.runs.forks import list_uncommitted_epochs
-from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.results.fault_history import read_loads
+from orbital_rebalancer.results.forks import list_uncommitted_epochs
+from orbital_rebalancer.results.log_reader import LogReader
+
+pytestmark = pytest.mark.processes
 
 
 def test_the_summary_separates_rounds_from_versions(orbit_run):

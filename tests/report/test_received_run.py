@@ -6,15 +6,17 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing
-from pathlib import Path
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from PIL import Image
+from support.commands import QUICK_OPTIONS, run_command
+from support.paths import REPOSITORY_ROOT
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.jobs.output_files import write_output
 from orbital_rebalancer.report.writer import write_report
-from orbital_rebalancer.runs.output_files import write_output
+
+pytestmark = pytest.mark.processes
 
 READER = """
 import sys
@@ -36,7 +38,7 @@ def received_run(fault_run, tmp_path):
 
 
 def test_report_does_not_import_the_algorithm(tmp_path):
-    source = (Path(__file__).parents[2] / "examples/custom_algorithm.py").read_text()
+    source = (REPOSITORY_ROOT / "examples/custom_algorithm.py").read_text()
     marker_path = tmp_path / "imported"
     (tmp_path / "marked.py").write_text(f"{source}\nopen({str(marker_path)!r}, 'w').close()\n")
     options = ["--set=training.algorithm=marked:fedyogi", "--set=training.horizon_s=5"]

@@ -6,11 +6,13 @@ from xml.etree import ElementTree
 import numpy as np
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS, run_command
 from matplotlib.path import Path as PolygonPath
-from report_names import CLASS_NAMES
+from support.commands import QUICK_OPTIONS, run_command
+from support.markup_names import CLASS_NAMES
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.preview.forecasts import ForecastJob, load_forecast
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.baselines import predict_baseline, rebuild_world
 from orbital_rebalancer.report.fault_effects import list_fault_effects
@@ -19,8 +21,6 @@ from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
 from orbital_rebalancer.report.writer import write_report
-from orbital_rebalancer.runs.forecasts import load_forecast
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 
@@ -32,6 +32,7 @@ def read_svg_texts(directory, name):
     return set(ElementTree.parse(directory / "report-files" / f"{name}.svg").getroot().itertext())
 
 
+@pytest.mark.processes
 def test_tables_agree_with_the_run_results(fault_run):
     summary = json.loads((fault_run / "summary.json").read_text())
     rounds = pandas.read_csv(fault_run / "rounds.csv")
@@ -53,6 +54,7 @@ def test_tables_agree_with_the_run_results(fault_run):
     assert mix["final_tile_count"].tolist() == expected.tolist()
 
 
+@pytest.mark.processes
 def test_flows_and_utilization_agree_with_the_transfers(fault_run):
     run = read_run(RunDirectory(fault_run))
     tile_hop_count = sum(epoch.flows.tile_count.sum() for epoch in run.epochs)
@@ -65,6 +67,7 @@ def test_flows_and_utilization_agree_with_the_transfers(fault_run):
     assert busy_s[:, 0].sum() == pytest.approx(links["tiles_s"].sum())
 
 
+@pytest.mark.processes
 def test_the_costs_of_a_wiped_disk_agree_with_the_tables(tmp_path):
     (tmp_path / "faults.csv").write_text("time_s,kind,target,duration_s\n1,wipe_disk,sat3,1\n")
     options = [*QUICK_OPTIONS, "--set=faults.schedule=faults.csv", "--policy=none"]
@@ -82,6 +85,7 @@ def test_the_costs_of_a_wiped_disk_agree_with_the_tables(tmp_path):
     assert summary["link_s"] > summary["arithmetic_s"] > 0
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("round_index", [0, -1])
 def test_wipe_at_the_end_of_an_epoch_has_its_lost_tiles(round_index, tmp_path):
     options = [*QUICK_OPTIONS, "--policy=none", "--set=training.aggregator=ground"]
@@ -96,6 +100,7 @@ def test_wipe_at_the_end_of_an_epoch_has_its_lost_tiles(round_index, tmp_path):
     assert effect.restoration_s == run.summary["restoration_s"]
 
 
+@pytest.mark.processes
 def test_baselines_are_labelled_as_predicted(fault_run):
     times = read_export(fault_run, "time-to-target")
     assert times[["policy", "source"]].values.tolist() == [
@@ -106,6 +111,7 @@ def test_baselines_are_labelled_as_predicted(fault_run):
     assert {"(measured)", "(predicted)"} <= read_svg_texts(fault_run, "time-to-target")
 
 
+@pytest.mark.processes
 def test_names_stay_text_in_figures_and_csv(table_run):
     assert set(CLASS_NAMES) <= read_svg_texts(table_run, "label-mix")
     mix = read_export(table_run, "label-mix")
@@ -113,6 +119,7 @@ def test_names_stay_text_in_figures_and_csv(table_run):
     assert "'=2+2" in set(mix["satellite"])
 
 
+@pytest.mark.processes
 def test_missed_target_and_absent_inputs_are_stated(table_run):
     html = (table_run / "report.html").read_text()
     for expected in ("Target missed", "diagram without geography", "baselines are omitted"):
@@ -120,6 +127,7 @@ def test_missed_target_and_absent_inputs_are_stated(table_run):
     assert "Check passed" in html
 
 
+@pytest.mark.processes
 def test_violation_is_shown(fault_run, tmp_path):
     directory = shutil.copytree(fault_run, tmp_path / "run")
     shutil.rmtree(directory / "satellites" / "3")
@@ -128,6 +136,7 @@ def test_violation_is_shown(fault_run, tmp_path):
     assert (directory / "report-files" / "faults.pdf").read_bytes().startswith(b"%PDF")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("horizon_s", [0.001, 60])
 def test_one_satellite_with_and_without_a_round(tmp_path, horizon_s):
     (tmp_path / "contacts.csv").write_text("source,target,start_s,end_s,rate_bps\ngs0,a,0,99,1e9")
@@ -144,12 +153,14 @@ def test_one_satellite_with_and_without_a_round(tmp_path, horizon_s):
     assert set(rebuild_world(RunDirectory(tmp_path / "run")).contacts.rows["rate_bps"]) == {1e9}
 
 
+@pytest.mark.processes
 def test_the_plotting_backend_of_a_notebook_is_ignored(comparison, tmp_path, monkeypatch):
     monkeypatch.setenv("MPLBACKEND", "module://matplotlib_inline.backend_inline")
     run_command("report", comparison, "--output", tmp_path)
     assert "<img" in (tmp_path / "report.html").read_text()
 
 
+@pytest.mark.processes
 def test_unusable_arguments_are_refused(fault_run, comparison, tmp_path):
     with pytest.raises(InputError, match="not a run directory"):
         write_report(tmp_path)
@@ -170,6 +181,7 @@ def test_land_is_cut_at_the_antimeridian(point, is_land):
     assert any(PolygonPath(ring).contains_point(point) for ring in load_land_rings()) == is_land
 
 
+@pytest.mark.processes
 def test_figures_fit_one_column_with_legible_text(fault_run, comparison):
     paths = [*fault_run.glob("report-files/*.svg"), *comparison.glob("report-files/*.svg")]
     assert len(paths) > 12
@@ -178,6 +190,7 @@ def test_figures_fit_one_column_with_legible_text(fault_run, comparison):
         assert min(map(float, re.findall(r"font[-\w]*: ([\d.]+)px", path.read_text()))) >= 7
 
 
+@pytest.mark.processes
 def test_receivers_and_links_are_ranked_by_load(fault_run):
     expected = pandas.read_csv(fault_run / "transfers.csv").groupby("target")["tile_count"].sum()
     receivers = read_export(fault_run, "receivers").set_index("satellite")["received_tile_count"]
@@ -187,6 +200,7 @@ def test_receivers_and_links_are_ranked_by_load(fault_run):
     assert (links["tiles_s"] + links["models_s"]).diff().max() < 1e-9
 
 
+@pytest.mark.processes
 def test_edited_overrides_do_not_change_the_baselines(tmp_path):
     (path := tmp_path / "fleet.csv").write_text("satellite,tiles_per_s\nsat0,50\n")
     options = [*QUICK_OPTIONS, f"--set=constellation.overrides={path}"]
@@ -207,7 +221,7 @@ def test_a_nearer_horizon_keeps_the_lower_bound_of_a_forecast():
         }
         inputs = load_inputs(load_scenario(None, overrides | {"training.target_accuracy": 0.7}))
         arguments = inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
-        return load_forecast(inputs.scenario, *arguments)
+        return load_forecast(ForecastJob(inputs.scenario, *arguments))
 
     reached = predict_time(20_000)
     missed = predict_time(0.95 * reached.mission_time_s)

@@ -4,16 +4,16 @@ import csv
 
 import numpy as np
 import pytest
-from cli_runner import run_command, run_json_command
 from msgspec.structs import replace
-from runs.test_manifest_runs import write_project
+from support.commands import run_command, run_json_command
+from support.manifest_projects import write_project
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.planning.forecast.run_forecast import forecast_run
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 CAPTURE_SETTINGS = {
@@ -87,6 +87,7 @@ def test_a_policy_that_needs_all_tiles_at_the_start_is_refused():
         load_inputs(load_scenario(overrides=CAPTURE_SETTINGS | {"planner.policy": "free"}))
 
 
+@pytest.mark.processes
 def test_a_manifest_with_capture_times_runs_resumes_and_counts_its_captures(tmp_path):
     """Each satellite has 30 training rows. The first five are on board at the start."""
     scenario = write_project(tmp_path / "project")

@@ -3,8 +3,10 @@
 import subprocess
 
 import pytest
-from cli_runner import COMMAND, MAIN_SOURCE, TIMEOUT_S
-from cluster_support import SATELLITE_COUNT, SCENARIO
+from support.commands import COMMAND, MAIN_SOURCE, TIMEOUT_S
+from support.launchers import SATELLITE_COUNT, SCENARIO
+
+pytestmark = pytest.mark.processes
 
 TRACER_SOURCE = """
 import os, sys

@@ -8,27 +8,17 @@ import sqlite3
 from pathlib import Path
 
 import pytest
-from cli_runner import run_command, run_json_command
-from cluster_support import SCENARIO, build_options, write_faults
+from support.commands import run_command, run_json_command
+from support.launchers import SCENARIO, build_options, write_faults
+from support.run_arguments import EXTENSION, SHORT_HORIZON_SETTINGS, run_to_horizon
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError, ViolationError
+from orbital_rebalancer.jobs.identity import read_identity
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.log_guard import verify_finished_run
+from orbital_rebalancer.results.log_guard import verify_finished_run
 
-SETTINGS = {
-    "training.horizon_s": 130,
-    "training.target_accuracy": 0.99,
-    "planner.policy": "none",
-    "data.tiles_per_satellite": 100,
-}
-EXTENSION = ("--set", "training.horizon_s=260")
-
-
-def run_to_horizon(directory, settings):
-    arguments = "run", SCENARIO, *build_options(SETTINGS | settings), "--output", directory
-    return run_json_command(*arguments, exit_status=3)
+pytestmark = pytest.mark.processes
 
 
 def read_files(directory):
@@ -220,7 +210,9 @@ def test_restoration_does_not_need_the_old_disk_of_a_later_fault(tmp_path):
     settings = write_faults(tmp_path / "faults.csv", ["3000,stale_disk,sat3,3000"])
     settings |= {"training.horizon_s": 4000, "training.target_accuracy": 0.2}
     directory = tmp_path / "run"
-    run_json_command("run", SCENARIO, *build_options(SETTINGS | settings), "--output", directory)
+    run_json_command(
+        "run", SCENARIO, *build_options(SHORT_HORIZON_SETTINGS | settings), "--output", directory
+    )
     shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
     identity = json.loads((path := directory / "run.json").read_text())
     path.write_text(json.dumps(identity | {"format_version": 3}))

@@ -1,8 +1,12 @@
 """The last entry of a finished log identifies that log."""
 
+import pytest
+
 import orbital_rebalancer as orbital
-from orbital_rebalancer.checker.run_files import read_log_head
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import read_log_head
+
+pytestmark = pytest.mark.processes
 
 SETTINGS = {"training.model": "mlp", "training.target_accuracy": 0.1, "planner.pilot": False}
 

@@ -3,41 +3,16 @@
 import csv
 import json
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
-from cli_runner import run_command, run_json_command
-from PIL import Image
-from runs.test_indirect_imports import extend_copy, extend_run
+from support.commands import run_command, run_json_command
+from support.manifest_projects import REGIONS, SCENARIO, write_project
+from support.paths import REPOSITORY_ROOT
+from support.user_projects import extend_copy, extend_run
 
-from orbital_rebalancer.runs.region_accuracy import summarize_regions
+from orbital_rebalancer.results.region_accuracy import summarize_regions
 
-SCENARIO = """
-[constellation]
-contacts = "contacts.csv"
-period_s = 5730
-[data]
-source = "images"
-manifest = "manifest.csv"
-tile_size = 8
-tile_bytes = 1e4
-[training]
-algorithm = "fedavg"
-aggregator = "ground"
-model = "mlp"
-model_bytes = 1e5
-samples_per_round = 16
-tiles_per_s = 8
-target_accuracy = 0.99
-stop_on_plateau = false
-horizon_s = 5
-[planner]
-pilot = false
-policy = "full"
-[faults]
-schedule = "faults.csv"
-"""
 SOURCE_MODULE = """
 import csv, pathlib
 
@@ -47,26 +22,6 @@ ROWS = list(csv.DictReader((ROOT / "manifest.csv").read_text().splitlines()))
 def load_images():
     return [row | {"path": ROOT / "images" / row["path"]} for row in ROWS]
 """
-REGIONS = ("north", "=<b>south")
-
-
-def write_project(directory):
-    """The images are noise, so no run reaches the target."""
-    (directory / "images").mkdir(parents=True)
-    rng, lines = np.random.default_rng(0), ["path,label,split,satellite,region"]
-    for index, split in enumerate(["train"] * 60 + ["validation"] * 20 + ["test"] * 24):
-        pixels = rng.integers(0, 256, (16, 16, 3), np.uint8)
-        Image.fromarray(pixels).save(directory / f"images/{index}.png")
-        label, satellite = [("first", "alpha"), ("second", "beta")][index % 2]
-        lines.append(f"{index}.png,{label},{split},{satellite},{REGIONS[index % 3 == 0]}")
-    (directory / "manifest.csv").write_text("\n".join(lines))
-    (directory / "contacts.csv").write_text(
-        "source,target,start_s,end_s,rate_bps\n"
-        "gs0,alpha,0,900,1e7\ngs0,beta,0,900,1e7\nalpha,beta,0,900,1e7\n"
-    )
-    (directory / "faults.csv").write_text("time_s,kind,target,duration_s\n9,wipe_disk,beta,1\n")
-    (directory / "scenario.toml").write_text(SCENARIO)
-    return directory / "scenario.toml"
 
 
 @pytest.fixture(scope="module")
@@ -76,6 +31,7 @@ def project(tmp_path_factory):
     return path.parent
 
 
+@pytest.mark.processes
 def test_a_resumed_run_restores_tiles_without_the_manifest_and_images(project):
     expected = extend_copy(project / "run", 30)
     shutil.rmtree(project / "images")
@@ -89,6 +45,7 @@ def test_a_resumed_run_restores_tiles_without_the_manifest_and_images(project):
     assert summary["test_region_image_counts"] == dict(zip(REGIONS, [16, 8], strict=True))
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("is_function", [False, True])
 def test_a_grid_repeats_a_run_only_after_the_manifest_has_changed(tmp_path, is_function):
     path = (write_function_project if is_function else write_project)(tmp_path)
@@ -105,6 +62,7 @@ def test_a_grid_repeats_a_run_only_after_the_manifest_has_changed(tmp_path, is_f
     assert compare_policies() != first
 
 
+@pytest.mark.processes
 def test_the_report_shows_the_accuracy_of_each_region(project):
     summary = run_json_command("status", project / "run")
     accuracies = summary["test_region_accuracies"]
@@ -138,6 +96,7 @@ def write_function_project(directory):
     return path
 
 
+@pytest.mark.processes
 def test_resume_does_not_call_the_source_function(tmp_path):
     run_command(
         "run", write_function_project(tmp_path), "--output", tmp_path / "run", exit_status=3
@@ -149,8 +108,9 @@ def test_resume_does_not_call_the_source_function(tmp_path):
     assert extend_run(tmp_path / "run", 30)[0] == expected
 
 
+@pytest.mark.processes
 def test_the_example_source_reaches_its_target(tmp_path):
-    path = Path(__file__).parents[2] / "examples/custom_source.toml"
+    path = REPOSITORY_ROOT / "examples/custom_source.toml"
     summary = run_json_command("run", path, "--output", tmp_path / "run", "--check")
     assert (summary["verdict"], summary["tile_count"]) == ("passed", 1600)
     assert summary["test_region_accuracies"].keys() == {"east", "west"}

@@ -6,10 +6,12 @@ import signal
 
 import pandas
 import pytest
-from cli_runner import run_command, run_json_command
-from cluster_support import MIDDLE_EPOCH, SCENARIO, Launcher, get_outcome
+from support.commands import run_command, run_json_command
+from support.launchers import MIDDLE_EPOCH, SCENARIO, Launcher, get_outcome
 
 import orbital_rebalancer as orbital
+
+pytestmark = pytest.mark.processes
 
 FAULTS = "time_s,kind,target,duration_s\n9000,pause,sat1,5\n"
 OVERRIDES = "satellite,tiles_per_s\nsat2,4\n"

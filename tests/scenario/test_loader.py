@@ -1,10 +1,10 @@
 import sys
 from datetime import UTC, datetime
-from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
+from support.paths import REPOSITORY_ROOT
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.imports import import_object
@@ -18,8 +18,7 @@ from orbital_rebalancer.scenario.reference import format_reference, format_templ
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
 
-ROOT = Path(__file__).parents[2]
-LAB_PATH = ROOT / "examples" / "lab.toml"
+LAB_PATH = REPOSITORY_ROOT / "examples" / "lab.toml"
 
 
 def write_scenario(directory, text):
@@ -171,6 +170,5 @@ def test_template_has_every_key_and_loads_back(tmp_path):
 
 
 def test_reference_page_is_current():
-    assert (ROOT / "docs" / "scenario.md").read_text() == format_reference(), (
-        "run: python -m orbital_rebalancer.scenario.reference > docs/scenario.md"
-    )
+    page = REPOSITORY_ROOT / "docs" / "reference" / "scenario.md"
+    assert page.read_text() == format_reference(), "run: make docs"

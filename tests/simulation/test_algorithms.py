@@ -7,6 +7,8 @@ from orbital_rebalancer.simulation.jobs import JOB_COUNT, JOB_OVERRIDES, build_c
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 
+pytestmark = pytest.mark.simulated
+
 JOB_INDEX = 1
 STRIPES = {"ground.uplink_rate_bps": 2e7, "data.tile_bytes": 2e4}
 

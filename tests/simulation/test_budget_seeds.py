@@ -1,9 +1,13 @@
 from collections import Counter
 
+import pytest
+
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED
 from orbital_rebalancer.simulation.orbit_jobs import BUDGET_OVERRIDES
 from orbital_rebalancer.simulation.results import run_seed
+
+pytestmark = pytest.mark.simulated
 
 SEEDS = range(FIRST_BUDGET_SEED, FIRST_BUDGET_SEED + 8 * len(BUDGET_OVERRIDES))
 EXPECTED_COVERAGE = {

@@ -4,9 +4,11 @@ from collections import Counter
 
 import pytest
 
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.simulation.custody_simulator import CUSTODY_FAULT_RATES, FIRST_CUSTODY_SEED
 from orbital_rebalancer.simulation.results import run_seed
+
+pytestmark = pytest.mark.simulated
 
 SEEDS = range(FIRST_CUSTODY_SEED, FIRST_CUSTODY_SEED + 16)
 

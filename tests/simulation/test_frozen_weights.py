@@ -14,6 +14,8 @@ from orbital_rebalancer.training.recipes import build_recipe
 from orbital_rebalancer.training.round import build_broadcast, decode_broadcast
 from orbital_rebalancer.training.server_state import initialize_state
 
+pytestmark = pytest.mark.simulated
+
 nn = pytest.importorskip("torch").nn
 
 

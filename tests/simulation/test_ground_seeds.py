@@ -6,19 +6,20 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from msgspec import structs
-from orbit_support import wrap_function
+from support.orbit_jobs import wrap_function
 
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.planning.ground import rounds
 from orbital_rebalancer.planning.ground.choice import SitePlanner
-from orbital_rebalancer.planning.leadership import build_idle_schedule
-from orbital_rebalancer.protocol import satellite
-from orbital_rebalancer.protocol.ground_owner import GroundOwner
-from orbital_rebalancer.protocol.version_store import VersionStore
+from orbital_rebalancer.planning.leadership.lease_planner import build_idle_schedule
+from orbital_rebalancer.protocol.ground.ground_owner import GroundOwner
+from orbital_rebalancer.protocol.ground.version_store import VersionStore
+from orbital_rebalancer.protocol.satellite import state_machine as satellite
 from orbital_rebalancer.records.ground import RECORDS_NAME
 from orbital_rebalancer.records.tiles import list_id_runs
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.ground_simulator import (
+    FIRST_RESTORING_SEED,
     GROUND_JOB,
     GROUND_OVERRIDES,
     GROUND_SEEDS,
@@ -26,6 +27,8 @@ from orbital_rebalancer.simulation.ground_simulator import (
 )
 from orbital_rebalancer.simulation.jobs import build_custom_job
 from orbital_rebalancer.simulation.results import run_seed
+
+pytestmark = pytest.mark.simulated
 
 EPOCH_COUNT = 14
 
@@ -38,6 +41,12 @@ def test_ground_seeds_pass_and_cover_their_faults():
         coverage += result.coverage
     names = "failovers rewinds continued_tiles moved_tiles rounds fault.crash fault.partition"
     assert [name for name in names.split() if not coverage[name]] == []
+
+
+def test_seeds_with_a_fixed_duration_restore_their_lost_tiles():
+    results = [run_seed(FIRST_RESTORING_SEED + offset) for offset in (0, 4, 6)]
+    assert [failure for result in results for failure in result.failures] == []
+    assert sum(result.coverage["restored_tiles"] for result in results)
 
 
 def list_violation_codes(job):
@@ -85,7 +94,15 @@ def store_damaged_tile(patch):
         return original(self, tiles, buffer)
 
 
+def repeat_training(patch):
+    @wrap_function(patch, GroundOwner, "train_round")
+    def train_round(original, *arguments):
+        yield from original(*arguments)
+        return (yield from original(*arguments))
+
+
 EXPECTED_CODES = {
+    repeat_training: "uncharged-repeat",
     train_before_handoff: "trained-unowned-tile",
     undercharge_samples: "uncharged-ground-time",
     omit_server_step_charge: "uncharged-ground-time",

@@ -4,7 +4,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from orbital_rebalancer.protocol import committed_state
+from orbital_rebalancer.protocol.state import committed_state
 from orbital_rebalancer.simulation.orbit_jobs import (
     FIRST_ORBIT_SEED,
     ORBIT_OVERRIDES,
@@ -13,6 +13,8 @@ from orbital_rebalancer.simulation.orbit_jobs import (
 )
 from orbital_rebalancer.simulation.orbit_simulator import ORBIT_FAULT_RATES
 from orbital_rebalancer.simulation.results import run_seed
+
+pytestmark = pytest.mark.simulated
 
 FEATURES = (
     "concurrent_plans deletion_on_lost_fork finish_reached fork fragmented_grant fragmented_report "
@@ -47,8 +49,8 @@ def test_orbit_seeds_pass_and_cover_every_fault_and_feature():
         pytest.param(3000192, id="parcels overlap after a lost reply"),
         pytest.param(3000195, id="leader loses its commit"),
         pytest.param(3000292, id="stale account without a gauge"),
-        pytest.param(3000604, id="mailbox rolled back to another route"),
-        pytest.param(3000740, id="mailbox rolled back"),
+        pytest.param(3000604, id="bundle queue rolled back to another route"),
+        pytest.param(3000740, id="bundle queue rolled back"),
         pytest.param(3000771, id="owner deletes after a provisional return"),
         pytest.param(3001145, id="rewind after another leader's epoch"),
         pytest.param(3001312, id="rewind to before a fault"),
@@ -77,7 +79,7 @@ def test_copy_that_is_never_freed_fails_the_seed(monkeypatch):
     assert any("surplus copies" in error for error in errors)
 
 
-def test_drained_leader_hands_over_although_the_path_search_is_skipped():
+def test_drained_leader_transfers_leadership_although_the_path_search_is_skipped():
     job, planner = build_orbit_job(0), RotatingPlanner(0, Random(0))
     planner.is_settling, planner._reviews_strategy = True, False
     snapshot = replace(job.planner.build_initial_snapshot(), leader=0)

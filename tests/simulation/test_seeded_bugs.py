@@ -7,23 +7,20 @@ from unittest import mock
 import msgspec
 import numpy as np
 import pytest
-from orbit_support import wrap_function
+from support.orbit_jobs import wrap_function
 
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.protocol import (
-    admission,
-    committed_state,
-    effects,
-    epoch,
-    leader,
-    model_server,
-    satellite,
-)
-from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.protocol.retention import select_unreleased
+from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.ground import leader
+from orbital_rebalancer.protocol.leading import epoch, model_server
+from orbital_rebalancer.protocol.satellite import admission
+from orbital_rebalancer.protocol.satellite import state_machine as satellite
+from orbital_rebalancer.protocol.satellite.partial_sum import PartialSum
+from orbital_rebalancer.protocol.state import committed_state
+from orbital_rebalancer.protocol.state.retention import select_unreleased
 from orbital_rebalancer.records.arrays import DISPATCH, FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import Appended, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, decode_log_record
@@ -38,6 +35,8 @@ from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.segment_files import SegmentFiles
 from orbital_rebalancer.storage.tile_store import TileStore
+
+pytestmark = pytest.mark.simulated
 
 MAX_SEED_COUNT = 300
 
@@ -159,10 +158,9 @@ def train_from_stale_index(patch):
     patch.setattr(TileStore, "reconcile_ownership", lambda *args: None)
 
     @wrap_function(patch, satellite, "train_round")
-    def train_round(original, model, header, broadcast, owned, *args):
-        return (
-            yield from original(model, header, broadcast, (yield effects.GetHeldRanges()), *args)
-        )
+    def train_round(original, model, assignment, *args):
+        held = yield effects.GetHeldRanges()
+        return (yield from original(model, assignment._replace(owned=held), *args))
 
 
 def commit_after_failover(patch):

@@ -4,9 +4,12 @@ import math
 
 import pytest
 
-from orbital_rebalancer.runtime import heartbeats, host_health, process_health, takeover, waits
+from orbital_rebalancer.runtime.hosts import heartbeats, host_health, takeover
+from orbital_rebalancer.runtime.processes import process_health, waits
 from orbital_rebalancer.simulation import hosts
 from orbital_rebalancer.simulation.host_faults import HOST_FAULTS, run_host_seed
+
+pytestmark = pytest.mark.simulated
 
 BUGS = {
     "half_is_a_quorum": (host_health, "has_majority", lambda count, total: 2 * count >= total),

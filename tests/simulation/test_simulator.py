@@ -29,6 +29,7 @@ LOW_ENERGY_SEEDS = [
 COMMAND = [sys.executable, "-m", "orbital_rebalancer.simulation"]
 
 
+@pytest.mark.simulated
 def test_quick_seeds_pass_and_cover_every_fault():
     results = [run_seed(seed) for seed in QUICK_SEEDS]
     for seed in LOW_ENERGY_SEEDS:  # about one in ten has a refusal
@@ -40,6 +41,7 @@ def test_quick_seeds_pass_and_cover_every_fault():
     assert coverage.keys() >= expected | {f"fault.{kind}" for kind in FAULT_RATES}
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     "seed",
     [
@@ -54,6 +56,7 @@ def test_rare_interleaving_passes(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.processes
 def test_seed_replays_byte_for_byte_in_another_process():
     seeds = [1, 9, 10]
     other_digests = {run_seed(seed + JOB_COUNT).digest for seed in seeds}  # fills the job's caches
@@ -65,11 +68,13 @@ def test_seed_replays_byte_for_byte_in_another_process():
     assert output.split() == digests
 
 
+@pytest.mark.simulated
 def test_deadlock_fails_the_seed(monkeypatch):
     monkeypatch.setattr(TimeoutService, "_expire_link", lambda *args: None)
     assert any("deadlock" in (run_seed(seed).error or "") for seed in QUICK_SEEDS)
 
 
+@pytest.mark.simulated
 def test_satellite_that_never_rejoins_fails_the_seed(monkeypatch):
     handle_event = SatelliteExecutor.handle_event
 
@@ -81,12 +86,14 @@ def test_satellite_that_never_rejoins_fails_the_seed(monkeypatch):
     assert "no recovery" in run_seed(0).error
 
 
+@pytest.mark.processes
 def test_command_prints_coverage():
     output = subprocess.check_output([*COMMAND, "--seeds", "2-3", "--jobs", "2"], text=True)
     assert "examined_events" in output
     assert "2 of 2 seeds passed" in output
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("seeds", ["9-3", "x"])
 def test_command_refuses_bad_seed_range(seeds):
     process = subprocess.run([*COMMAND, "--seeds", seeds], capture_output=True, text=True)
@@ -94,6 +101,7 @@ def test_command_refuses_bad_seed_range(seeds):
     assert "--seeds" in process.stderr
 
 
+@pytest.mark.simulated
 def test_seeds_with_long_transfers_pass():
     results = [run_seed(FIRST_LONG_TRANSFER_SEED + index) for index in range(15)]
     assert {result.seed: result.failures for result in results if result.failures} == {}
@@ -106,6 +114,7 @@ def test_seeds_with_long_transfers_pass():
     }
 
 
+@pytest.mark.simulated
 def test_seeds_with_other_algorithms_and_stripes_pass():
     missing = {"failovers", "rounds.kfac", "rounds.soap", "striped_rounds"}
     missing |= {f"fault.{kind}" for kind in EXTENDED_FAULT_RATES}
@@ -118,6 +127,7 @@ def test_seeds_with_other_algorithms_and_stripes_pass():
     assert not missing
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("overrides", JOB_OVERRIDES)
 def test_job_moves_tiles_although_its_target_is_out_of_reach(overrides):
     cluster = InProcessCluster(build_custom_job(overrides))

@@ -7,11 +7,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from orbital_rebalancer.protocol import start_decision
+from orbital_rebalancer.protocol.start import decision as start_decision
 from orbital_rebalancer.records.log import Continuation, decode_log_record
 from orbital_rebalancer.records.log_head import LogHead
 from orbital_rebalancer.runs import host_start, start_reader, stopped_log, stopping_limits
-from orbital_rebalancer.runtime import log_monitor
+from orbital_rebalancer.runtime.hosts import log_monitor
 from orbital_rebalancer.simulation.starts import actions, launcher, oracle, scheduler
 from orbital_rebalancer.simulation.starts.seed import (
     FIRST_START_SEED,
@@ -29,15 +29,18 @@ def do_nothing(*arguments):
     pass
 
 
+@pytest.mark.simulated
 def test_recorded_seeds_pass_and_reach_every_step():
     results = list(map(run_start_seed, RECORDED_SEEDS[:90]))
     assert {result.seed: result.failures for result in results if result.failures} == {}
     coverage = sum((result.coverage for result in results), Counter())
-    steps = "Create Adopt CatchUp Fork Restore Reopen SetLimits Join End Publish HandOver Exit Wait"
+    steps = "Create Adopt CatchUp Fork Restore Reopen SetLimits Join End Publish Exit Wait"
+    steps += " UploadResults"
     steps += " FetchArchive"
     assert [name for name in steps.split() if not coverage[f"decision.{name}"]] == []
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("index", range(3))
 def test_real_job_passes_the_checker(index):
     result = run_start_seed(FIRST_START_SEED + index * REAL_SEED_STRIDE)
@@ -45,6 +48,7 @@ def test_real_job_passes_the_checker(index):
     assert result.coverage["examined_events"] > 0
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("seed", ["8008031", "8003909"], ids=["concurrent", "repeated"])
 def test_reopening_is_one_unique_entry(seed):
     """The seeds need the product's built-in scenario, which conftest.py replaces."""
@@ -53,6 +57,7 @@ def test_reopening_is_one_unique_entry(seed):
     assert "1 of 1 seeds passed" in process.stdout, process.stdout + process.stderr
 
 
+@pytest.mark.simulated
 def test_continuation_holds_its_limits_and_a_unique_leader_id(monkeypatch):
     """Unlike the two seeds above, this does not depend on the simulator's random draws."""
     original, continuations = oracle.Oracle._observe_append, []
@@ -70,6 +75,7 @@ def test_continuation_holds_its_limits_and_a_unique_leader_id(monkeypatch):
     assert len(leader_ids) == len(continuations)
 
 
+@pytest.mark.simulated
 def test_seed_replays_exactly():
     for seed in RECORDED_SEEDS[:5]:
         assert run_start_seed(seed) == run_start_seed(seed)
@@ -167,6 +173,7 @@ def join_without_archive(patch):
     patch.setattr(stopped_log.StoppedLog, "verify_log", do_nothing)
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("apply_bug", "expected_text"),
     [

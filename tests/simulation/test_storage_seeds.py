@@ -1,7 +1,11 @@
 from collections import Counter
 
+import pytest
+
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.storage_faults import FIRST_STORAGE_SEED, STORAGE_FAULT_RATES
+
+pytestmark = pytest.mark.simulated
 
 
 def test_seeds_with_read_outages_bad_sectors_and_truncated_journals_pass():

@@ -5,6 +5,8 @@ from orbital_rebalancer.simulation.orbit_jobs import ORBIT_OVERRIDES
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.strict_simulator import FIRST_STRICT_SEED
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize("index", [*range(len(ORBIT_OVERRIDES)), 19, 107])
 def test_strict_seed_passes(index):

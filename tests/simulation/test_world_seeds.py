@@ -1,7 +1,11 @@
 from collections import Counter
 
+import pytest
+
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.world_simulator import FIRST_WORLD_SEED
+
+pytestmark = pytest.mark.simulated
 
 
 def test_world_seeds_pass_and_cover_every_kind():

@@ -5,6 +5,9 @@ from random import Random
 import numpy as np
 import pytest
 
+from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.protocol.satellite.admission import admit_loads
+from orbital_rebalancer.records.arrays import SUNLIGHT
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
@@ -84,3 +87,27 @@ def test_account_after_a_release_syncs_that_too():
     store.reconcile_ownership([], 29)
     assert disk.get_synced_bytes(JOURNAL_NAME) != disk.read_file(JOURNAL_NAME)
     assert [save_accounts(store, [epoch]) for epoch in (30, 31)] == [1, 0]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_hop_debits_survive_power_losses_without_syncs_of_the_journal(seed):
+    """A relay repeats its last hop after each power loss, and must not pay for it again."""
+    values = {"battery_wh": 100, "reserve_wh": 10, "initial_wh": 100, "period_s": 5000}
+    names = "sunlit_income_w", "eclipse_income_w", "idle_w", "compute_w", "transmit_w", "receive_w"
+    columns = {name: np.array([values.get(name, 30)], float) for name in (*values, *names)}
+    energy = EnergyModel(**columns, sunlight=np.array([(0, 0, 5000)], SUNLIGHT), end_s=5000.0)
+    rng, account, copy_count, hop_count = Random(seed), build_account(1), 0, 100
+    store = start_store(disk := MemoryDisk(rng))
+    for index in range(hop_count):
+        time_s = 11 + index + rng.random()
+        hop = f"receive 599-{1000 * index}-{index}.0 at {time_s}", [(time_s - 0.1, time_s, 30.0)]
+        account = admit_loads(energy, account, *hop, time_s)
+        assert store.save_account(account)
+        copy_count += (copy := store.account_copy) is not None
+        if rng.random() < 0.1:
+            disk.lose_power()
+            store = start_store(disk, copy)
+            assert store.account == account
+            assert admit_loads(energy, store.account, *hop, time_s) == account
+    assert copy_count > 0.7 * hop_count
+    assert len(account.load_starts_s) == 2

@@ -8,10 +8,10 @@ from contextlib import ExitStack, closing
 
 import grpc
 import pytest
-from etcd_support import SECRET, read_payloads, require_etcd
+from support.etcd import SECRET, read_payloads, require_etcd
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage import commit_log, etcd_log
 from orbital_rebalancer.storage.commit_log import FencedError, LogCorruptError, LogUnavailableError
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
@@ -52,6 +52,7 @@ def open_log(request, tmp_path):
             yield request.getfixturevalue("open_etcd_log")
 
 
+@pytest.mark.processes
 def test_new_log_is_empty(open_log):
     log = open_log()
     assert log.get_leadership() == (0, "")
@@ -60,6 +61,7 @@ def test_new_log_is_empty(open_log):
         log.append(1, 0, b"no term was acquired")
 
 
+@pytest.mark.processes
 def test_acquire_term_is_an_idempotent_compare_and_swap(open_log):
     first, second = open_log(), open_log()
     assert first.acquire_term(0, "first") == 1
@@ -71,6 +73,7 @@ def test_acquire_term_is_an_idempotent_compare_and_swap(open_log):
     assert first.get_leadership() == (2, "second")
 
 
+@pytest.mark.processes
 def test_entries_and_terms_are_read_back(open_log):
     log = open_log()
     log.acquire_term(0, "a")
@@ -86,6 +89,7 @@ def test_entries_and_terms_are_read_back(open_log):
     assert reader.read_terms() == [(1, "a", 0), (2, "b", 1), (3, "c", 1), (4, "d", 2)]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     "byte_count", [0, SINGLE_REQUEST_BYTES, SINGLE_REQUEST_BYTES + 1, 20_000_000]
 )
@@ -95,6 +99,7 @@ def test_payload_sizes_beyond_request_and_response_limits(open_log, byte_count):
     assert read_payloads(open_log()) == [payload]
 
 
+@pytest.mark.processes
 def test_payload_above_the_limit_is_refused(open_log, monkeypatch):
     monkeypatch.setattr(commit_log, "MAX_PAYLOAD_BYTES", 3)
     log = open_log()
@@ -102,6 +107,7 @@ def test_payload_above_the_limit_is_refused(open_log, monkeypatch):
         log.append(log.acquire_term(0, "a"), 0, b"four")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("payload", [b"small", LARGE_PAYLOAD], ids=["small", "large"])
 def test_append_requires_the_current_term_and_the_next_index(open_log, payload):
     log = open_log()
@@ -113,6 +119,7 @@ def test_append_requires_the_current_term_and_the_next_index(open_log, payload):
     assert read_payloads(log) == [b"kept"]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("payload", [b"small", LARGE_PAYLOAD], ids=["small", "large"])
 def test_repeated_append_succeeds_only_for_its_own_term(open_log, payload):
     log = open_log()
@@ -125,6 +132,7 @@ def test_repeated_append_succeeds_only_for_its_own_term(open_log, payload):
     assert read_payloads(log) == [payload]
 
 
+@pytest.mark.processes
 def test_competing_leaders_agree_on_the_acknowledged_entries(open_log):
     def append_concurrently(leader_id, log):
         acknowledged = []
@@ -146,6 +154,7 @@ def test_competing_leaders_agree_on_the_acknowledged_entries(open_log):
     assert all(e.payload.decode()[0] == leader_ids[e.term] for e in log.read_entries())
 
 
+@pytest.mark.processes
 def test_copy_log_is_incremental_and_refuses_another_log(open_log, tmp_path):
     log, path = open_log(), tmp_path / "copy.sqlite"
     log.append(log.acquire_term(0, "a"), 0, b"zero")
@@ -178,6 +187,7 @@ def intercept_final_transaction(monkeypatch, log, action):
     monkeypatch.setattr(log._client, "call_concurrently", intercept)
 
 
+@pytest.mark.processes
 def test_etcd_leader_fenced_between_chunks_and_manifest(open_etcd_log, monkeypatch):
     old, new = open_etcd_log(), open_etcd_log()
     old.acquire_term(0, "old")
@@ -194,6 +204,7 @@ def test_etcd_leader_fenced_between_chunks_and_manifest(open_etcd_log, monkeypat
     assert len(list_chunks(new)) == 5
 
 
+@pytest.mark.processes
 def test_etcd_interrupted_append_does_not_store_its_chunks_twice(open_etcd_log, monkeypatch):
     log = open_etcd_log()
     log.acquire_term(0, "a")
@@ -209,6 +220,7 @@ def test_etcd_interrupted_append_does_not_store_its_chunks_twice(open_etcd_log, 
     assert [chunk.version for chunk in list_chunks(log)] == [1] * 6
 
 
+@pytest.mark.processes
 def test_etcd_lost_responses_are_resolved_by_the_retry(open_etcd_log, monkeypatch):
     class ResponseLostError(grpc.RpcError):
         def code(self):
@@ -235,6 +247,7 @@ def test_etcd_lost_responses_are_resolved_by_the_retry(open_etcd_log, monkeypatc
     assert read_payloads(log) == [b"small", LARGE_PAYLOAD]
 
 
+@pytest.mark.processes
 def test_etcd_paged_read_survives_compaction_and_deletion_of_another_log(
     open_etcd_log, monkeypatch
 ):
@@ -252,6 +265,7 @@ def test_etcd_paged_read_survives_compaction_and_deletion_of_another_log(
     assert (parent.get_leadership(), list_chunks(parent)) == ((0, ""), [])
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(("kind", "message"), [(b"chunks", "checksum"), (b"entries", "missing")])
 def test_etcd_missing_keys_are_detected(open_etcd_log, kind, message):
     log = open_etcd_log()
@@ -262,12 +276,14 @@ def test_etcd_missing_keys_are_detected(open_etcd_log, kind, message):
         read_payloads(log)
 
 
+@pytest.mark.processes
 def test_etcd_oversized_request_is_not_retried(cluster):
     client = EtcdClient(cluster.endpoints, cluster.credentials, timeout_s=30)
     with closing(client), pytest.raises(LogUnavailableError, match=r"^etcd at .*too large"):
         client.call("Put", rpc.PutRequest(key=b"oversized", value=bytes(3 * 2**19 + 1)))
 
 
+@pytest.mark.processes
 def test_etcd_refuses_clients_without_the_secret(cluster, tmp_path):
     other = derive_credentials("not the secret of the cluster", tmp_path)
     trusting = type(other)(cluster.credentials.ca_path, other.certificate_path, other.key_path)

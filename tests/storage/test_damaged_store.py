@@ -9,19 +9,17 @@ from random import Random
 
 import numpy as np
 import pytest
+from support.damaged_stores import RECORD_BYTE_COUNT, RECORDS, SECTOR_BYTES, reject_segment_appends
 
 from orbital_rebalancer.base.ranges import subtract_ranges
-from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
+from orbital_rebalancer.checker.tiles.stores import DirectoryFiles, StoreFormat, verify_store
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account, find_frames
-from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
+from orbital_rebalancer.records.tiles import get_stored_checksums
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.nodes import SimulatedCrashError
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 
-SECTOR_BYTES, RECORD_BYTE_COUNT = 4096, 1024
-RECORDS = np.random.default_rng(0).integers(256, size=(400, RECORD_BYTE_COUNT), dtype=np.uint8)
-get_stored_checksums(RECORDS)[:] = compute_checksums(RECORDS, np.arange(len(RECORDS)))
 INITIAL_RANGES = [(0, 300)]
 RECEIVED_RANGES = [(340, 350), (310, 320)]
 OWNED = [(0, 300), (310, 320), (340, 350)]
@@ -63,7 +61,9 @@ def assert_holds(store, expected):
 
 def list_verified(directory):
     files = DirectoryFiles(directory)
-    pieces, _ = verify_store(files, INITIAL_RANGES, CLASS_OFFSETS, RECORD_BYTE_COUNT, None)
+    pieces, _ = verify_store(
+        files, INITIAL_RANGES, CLASS_OFFSETS, StoreFormat(RECORD_BYTE_COUNT), None
+    )
     for first, stop, total in pieces:
         assert total == get_stored_checksums(RECORDS[first:stop]).sum()
         assert not first < CLASS_OFFSETS[1] < stop
@@ -342,18 +342,6 @@ def test_recovery_records_the_last_epoch_of_the_journal(disk, tmp_path):
         store.recover(INITIAL_RANGES, must_verify=True)
         (tmp_path / JOURNAL_NAME).unlink(missing_ok=True)
     assert [event.account_epoch for event in events] == [2, 0]
-
-
-def reject_segment_appends(disk, monkeypatch):
-    append = disk.append
-
-    def append_journal_only(name, data):
-        if name.endswith(".tiles"):
-            append(name, data[:100])
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        append(name, data)
-
-    monkeypatch.setattr(disk, "append", append_journal_only)
 
 
 @pytest.mark.parametrize("has_space_later", [False, True])

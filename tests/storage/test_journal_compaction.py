@@ -2,7 +2,7 @@ from itertools import count
 from random import Random
 
 import pytest
-from storage.test_tile_store import (
+from support.tile_stores import (
     INITIAL_FILES,
     INITIAL_RANGES,
     RECORD_BYTE_COUNT,
@@ -12,7 +12,7 @@ from storage.test_tile_store import (
     store_tiles,
 )
 
-from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
+from orbital_rebalancer.checker.tiles.stores import MemoryFiles, StoreFormat, verify_store
 from orbital_rebalancer.records.history import Recovered
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
@@ -50,7 +50,7 @@ def test_size_is_bounded_while_the_byte_count_grows():
     byte_counts = [event.journal_byte_count for event in recoveries]
     assert byte_counts == sorted(set(byte_counts))
     files = MemoryFiles(disk.copy_files())
-    _, evidence = verify_store(files, INITIAL_RANGES, [0, 60], RECORD_BYTE_COUNT, None)
+    _, evidence = verify_store(files, INITIAL_RANGES, [0, 60], StoreFormat(RECORD_BYTE_COUNT), None)
     assert evidence.journal_byte_count == byte_counts[-1] > 4 * disk.get_size(JOURNAL_NAME)
 
 
@@ -92,6 +92,7 @@ def test_fault_at_each_operation_keeps_confirmed_state(monkeypatch, kind, seed):
     assert b"compacted" in disk.read_file(JOURNAL_NAME)
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize("seed", [1, 2, 6_000_001, 6_000_002])
 def test_simulator_seed_passes_with_frequent_compactions(monkeypatch, seed):
     monkeypatch.setattr(tile_store, "COMPACTION_EPOCH_COUNT", 2)

@@ -4,9 +4,9 @@ import uuid
 from contextlib import ExitStack, closing
 
 import pytest
-from etcd_support import SECRET, read_payloads, require_etcd
+from support.etcd import SECRET, read_payloads, require_etcd
 
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage import log_archive
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogTrimmedError
 from orbital_rebalancer.storage.etcd_log import SINGLE_REQUEST_BYTES, EtcdLog
@@ -16,6 +16,8 @@ from orbital_rebalancer.storage.log_archive import (
     is_archive_current,
 )
 from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
+
+pytestmark = pytest.mark.processes
 
 TERM_LENGTH = 10
 PAYLOADS = [b"entry %d" % index for index in range(4 * TERM_LENGTH)]

@@ -26,6 +26,7 @@ if term := log.acquire_term(0, str(os.getpid())):
 """
 
 
+@pytest.mark.processes
 def test_one_of_several_processes_leads_and_its_entries_survive_sigkill(tmp_path):
     path = tmp_path / "log.sqlite"
     command = [sys.executable, "-c", WRITER, path]

@@ -51,6 +51,7 @@ def test_uncommitted_files_are_removed_but_not_those_of_later_versions(tmp_path)
     assert sorted(store.list_files()) == [committed, later]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("wait_option", [0, os.WNOWAIT], ids=["reaped", "zombie"])
 def test_temporary_file_is_removed_once_its_writer_was_killed(tmp_path, wait_option):
     store, name = TensorStore(tmp_path), build_file_name(1, "state", b"content")

@@ -8,7 +8,7 @@ import pytest
 
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
-from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
+from orbital_rebalancer.checker.tiles.stores import DirectoryFiles, StoreFormat, verify_store
 from orbital_rebalancer.records.references import build_references, compute_digests
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums, list_id_runs
@@ -39,7 +39,7 @@ def open_store(directory, must_verify=True, records=RECORDS):
 def list_pieces(directory):
     files = DirectoryFiles(directory)
     return verify_store(
-        files, INITIAL_RANGES, CLASS_OFFSETS, RECORD_BYTE_COUNT, None, has_references=True
+        files, INITIAL_RANGES, CLASS_OFFSETS, StoreFormat(RECORD_BYTE_COUNT, True), None
     )[0]
 
 
@@ -179,9 +179,8 @@ def test_a_bad_sector_costs_only_the_tiles_of_its_references(tmp_path, monkeypat
         DirectoryFiles(tmp_path),
         everything,
         [0, 1300],
-        RECORD_BYTE_COUNT,
+        StoreFormat(RECORD_BYTE_COUNT, True),
         None,
-        has_references=True,
     )
     expected = list_id_runs(tile_ids[tile_ids // 512 != sector])
     assert store.held == [piece[:2] for piece in pieces] == expected

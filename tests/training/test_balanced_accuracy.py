@@ -18,6 +18,7 @@ def test_accuracy_is_the_nearest_float_to_the_exact_mean(class_count, image_coun
         assert trainer.compute_balanced_accuracy(counts / image_count) == expected
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(("recalls", "target"), [((0.8, 0.7, 0.9), 0.8), ((1, 1, 0.5), 5 / 6)])
 def test_job_finishes_at_an_accuracy_that_equals_the_target(recalls, target):
     job = build_custom_job({"planner.policy": "none", "training.target_accuracy": target})

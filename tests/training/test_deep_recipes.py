@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from round_support import SPEC, Fleet
+from support.rounds import SPEC, Fleet
 
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import TrainingSettings

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from orbit_support import (
+from support.orbit_jobs import (
     build_fault,
     build_mesh_job,
     get_violation_codes,
@@ -28,6 +28,7 @@ def test_first_round_after_a_restart_does_not_determine_the_progress(class_sampl
     assert schedule.average_decay > 0.8
 
 
+@pytest.mark.simulated
 def test_every_round_of_a_rescuer_averages_with_the_committed_model(tmp_path, monkeypatch):
     schedules = []
 

@@ -1,10 +1,9 @@
 """From a scenario's keys to its recipes."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
-from round_support import Fleet
+from support.paths import REPOSITORY_ROOT
+from support.rounds import Fleet
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import build_world
@@ -12,10 +11,10 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.validation import BUILTIN_ALGORITHMS
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, sends_one_gradient
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.models.layout import ParameterLayout
 from orbital_rebalancer.training.recipes import compute_uplink_asymmetry, list_recipes
 
-EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "examples"
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from orbital_rebalancer.training.codecs.tally import Tally
 from orbital_rebalancer.training.recovery import (
     MIN_BACKOFF,
     MIN_FINITE_BACKOFF,
@@ -12,7 +13,6 @@ from orbital_rebalancer.training.recovery import (
     supervise_round,
 )
 from orbital_rebalancer.training.server_state import build_scalars
-from orbital_rebalancer.training.tally import Tally
 
 ALL_CLASSES = np.full(10, 20)
 CHANCE_LOSS = math.log(10)

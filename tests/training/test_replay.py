@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from round_support import SPEC
+from support.rounds import SPEC
 
 from orbital_rebalancer.training.augmentation import orient_randomly
 from orbital_rebalancer.training.replay import CAPACITY_ROUNDS, ReplayRound, ReplayTable

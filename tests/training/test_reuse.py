@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from round_support import SPEC
+from support.rounds import SPEC
 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import TrainingSettings

@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from round_support import Fleet
 from safetensors.numpy import load, save
+from support.rounds import Fleet
 
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
+from orbital_rebalancer.training.codecs.packing import add_updates
 from orbital_rebalancer.training.cost import compute_round_cost
-from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import build_recipe
 
 SCENARIO = load_scenario()

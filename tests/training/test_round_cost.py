@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 import pytest
-from round_support import Fleet
+from support.rounds import Fleet
 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.work import CODEC_FLOPS
@@ -14,7 +14,7 @@ from orbital_rebalancer.training.cost import (
     count_server_flops,
     count_trainer_work,
 )
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout
 
 QUANTIZED = Recipe(update_bits=8, broadcast_bits=8)
 MATRICES = (Matrix("first", 100, 100, 0, None), Matrix("last", 100, 10, 10_000, None))

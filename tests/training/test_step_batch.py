@@ -9,10 +9,10 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.schema import TrainingSettings
-from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.client_round import SharedClient, compute_update
-from orbital_rebalancer.training.local_step import LocalStep
-from orbital_rebalancer.training.network import Network
+from orbital_rebalancer.training.local_step import LocalStep, TileDraw
+from orbital_rebalancer.training.models.catalog import build_model
+from orbital_rebalancer.training.models.network import Network
 from orbital_rebalancer.training.recipes import build_recipe
 from orbital_rebalancer.training.round import build_broadcast
 from orbital_rebalancer.training.server_state import initialize_state
@@ -41,7 +41,8 @@ def build_steps(model, recipe, sample_counts, seed=0):
     offsets = [CLASS_TILE_COUNT * index for index in range(spec.class_count + 1)]
     steps = []
     for satellite, row in enumerate(quotas.tolist()):
-        step = LocalStep(model, recipe, broadcast.copy(), offsets, (seed, satellite, 0), row, {})
+        draw = TileDraw(offsets, (seed, satellite, 0), row)
+        step = LocalStep(model, recipe, broadcast.copy(), draw, {})
         step.draw_tiles([(0, offsets[-1])])
         step.tiles = rng.integers(256, size=(sum(row), spec.pixel_byte_count), dtype=np.uint8)
         steps.append(step)

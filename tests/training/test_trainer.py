@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
-from training.local_sgd import run_local_sgd
+from support.local_sgd import run_local_sgd
 
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training import patch_cnn
+from orbital_rebalancer.training.models import patch_cnn
 from orbital_rebalancer.training.trainer import build_trainer
 
 

@@ -13,7 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
-from orbital_rebalancer.base.system_limits import is_overcommit_disabled, list_address_space_limits
+from orbital_rebalancer.base.processes.system_limits import (
+    is_overcommit_disabled,
+    list_address_space_limits,
+)
 
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
@@ -21,6 +24,7 @@ _MIN_MAPPED_BYTES = 2**17
 RETAINED_SCRATCH_BYTES = 2**18
 """Enough for one tile of patch_cnn, whose gradient takes less time than zeroing a huge page."""
 _HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**26, 25
+_LARGE_BLOCK_SIZES, _SMALL_BLOCK_SIZES = (2**22, 2**19, 2**16), (2**12, 2**9, 2**7, 24)
 _LIBC = ctypes.CDLL(None)
 _MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
 _MALLOPT = getattr(_LIBC, "mallopt", None)
@@ -88,6 +92,36 @@ def _has_glibc_allocator() -> bool:
     return len({ctypes.cast(function, ctypes.c_void_p).value for function in functions}) == 1
 
 
+def _find_heap_start() -> float:
+    """Return the first address of the main heap, or infinity if there is none."""
+    lines = Path("/proc/self/maps").read_text().splitlines()
+    starts = (int(line.partition("-")[0], 16) for line in lines if line.endswith("[heap]"))
+    return min(starts, default=math.inf)
+
+
+def _allocate_free_blocks(byte_counts: tuple[int, ...]) -> None:
+    """Leak the heap's free blocks that hold the last of byte_counts, which are descending.
+
+    glibc maps a large block once none is free. Under `ulimit -s unlimited` it lies below the heap.
+    """
+    _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
+    start_address = _find_heap_start()
+    trim_heap()
+    end_address = _LIBC.sbrk(ctypes.c_ssize_t(0))
+    for byte_count in byte_counts:
+        while start_address <= (_LIBC.malloc(byte_count) or 0) < end_address - byte_count:
+            pass
+
+
+def seal_heap() -> None:
+    """Have glibc serve this process and its later forks from new pages. Call this once.
+
+    A fork would otherwise use each inherited free block in turn, and so copy the pages of all.
+    """
+    if _has_glibc_allocator():
+        _allocate_free_blocks(_LARGE_BLOCK_SIZES + _SMALL_BLOCK_SIZES)
+
+
 def reserve_huge_heap() -> None:
     """Add a free range of huge pages to glibc's heap, so that trim_heap causes few page faults.
 
@@ -96,12 +130,7 @@ def reserve_huge_heap() -> None:
     if not _has_glibc_allocator() or list_address_space_limits() or is_overcommit_disabled():
         return
     retain_heap()
-    _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
-    trim_heap()
-    heap_end = _LIBC.sbrk(ctypes.c_ssize_t(0))
-    for byte_count in (2**22, 2**19, 2**16):  # glibc would use the heap's free blocks first
-        while (address := _LIBC.malloc(byte_count)) and address < heap_end - byte_count:
-            pass
+    _allocate_free_blocks(_LARGE_BLOCK_SIZES)  # glibc would use them first
     blocks = [_LIBC.malloc(_HUGE_HEAP_BLOCK_BYTES) for _ in range(_HUGE_HEAP_BLOCK_COUNT)]
     # The last block is never freed or touched. It keeps glibc from unmapping the others.
     for address in list(filter(None, blocks))[:-1]:

@@ -11,34 +11,48 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.spool import Spool
-from orbital_rebalancer.checker import run_files
-from orbital_rebalancer.checker.budget import BudgetCheck
-from orbital_rebalancer.checker.charged_loads import list_bundle_charges
-from orbital_rebalancer.checker.commit_log import Entry, LogReplay, Term, replay_log
-from orbital_rebalancer.checker.event_tables import build_memory_file
-from orbital_rebalancer.checker.fault_counts import is_undisturbed
+from orbital_rebalancer.checker.energy.budget import BudgetCheck
+from orbital_rebalancer.checker.energy.charged_loads import list_bundle_charges
+from orbital_rebalancer.checker.energy.replicated_debits import list_lost_loads
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
-from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.history_files import start_decoding
-from orbital_rebalancer.checker.inventory import Inventory, read_inventories, start_verification
-from orbital_rebalancer.checker.observed import check_observed_entries
-from orbital_rebalancer.checker.ownership import Ownership
-from orbital_rebalancer.checker.replay import Replay
-from orbital_rebalancer.checker.replicated_debits import list_lost_loads, read_replicated_debits
-from orbital_rebalancer.checker.rollback import (
+from orbital_rebalancer.checker.history.event_tables import build_memory_file
+from orbital_rebalancer.checker.history.events import History
+from orbital_rebalancer.checker.history.history_files import start_decoding
+from orbital_rebalancer.checker.history.replay import Replay
+from orbital_rebalancer.checker.log.commit_log import LogReplay, replay_log
+from orbital_rebalancer.checker.log.observed import check_observed_entries
+from orbital_rebalancer.checker.recorded_run import RecordedRun
+from orbital_rebalancer.checker.run_files import (
+    exclude_launchers,
+    hash_model,
+    list_damaged_models,
+    read_summary,
+    read_tensor_file,
+)
+from orbital_rebalancer.checker.summary.fault_counts import is_undisturbed
+from orbital_rebalancer.checker.summary.parts import check_summary_parts
+from orbital_rebalancer.checker.summary.values import MarginRules, check_summary
+from orbital_rebalancer.checker.tiles.inventory import (
+    Inventory,
+    read_inventories,
+    start_verification,
+)
+from orbital_rebalancer.checker.tiles.ownership import Ownership
+from orbital_rebalancer.checker.tiles.stated_losses import check_stated_losses
+from orbital_rebalancer.checker.tiles.stores import MemoryFiles, StoreFormat, verify_store
+from orbital_rebalancer.records import run_files
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
+from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
+from orbital_rebalancer.records.log import Genesis
+from orbital_rebalancer.records.references import has_tile_references
+from orbital_rebalancer.records.rollback import (
     LogPosition,
     collect_file_evidence,
     describe_rollback,
 )
-from orbital_rebalancer.checker.stated_losses import check_stated_losses
-from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
-from orbital_rebalancer.checker.summary import MarginRules, check_summary
-from orbital_rebalancer.checker.summary_parts import check_summary_parts
-from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
-from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
-from orbital_rebalancer.records.references import has_tile_references
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.records.run_files import Entry, Term, read_replicated_debits
 from orbital_rebalancer.scenario.schema import Scenario
 
 __all__ = ["CheckResult", "Violation", "check_history", "check_run"]
@@ -58,6 +72,10 @@ def _suspend_garbage_collection() -> Iterator[None]:
             gc.enable()
 
 
+def _get_store_format(genesis: Genesis) -> StoreFormat:
+    return StoreFormat(genesis.record_byte_count, has_tile_references(genesis))
+
+
 def check_history(
     scenario: Scenario,
     entries: Iterable[Entry],
@@ -68,7 +86,7 @@ def check_history(
     stores: Mapping[int, Mapping[str, bytes]],
     tensor_files: Mapping[str, bytes],
 ) -> CheckResult:
-    """Check a run that is held in memory.
+    """Check a run that is held in memory. This signature is public.
 
     history_files has each host's files in the order of their starts. stores maps a satellite to
     its files by name.
@@ -86,12 +104,11 @@ def check_history(
             MemoryFiles(files),
             ownership.initial_ranges[satellite],
             log.class_offsets,
-            log.genesis.record_byte_count,
+            _get_store_format(log.genesis),
             ownership.owned[satellite],
-            has_references=has_tile_references(log.genesis),
         )
-    replay = Replay(scenario, world, contacts, log, ownership, history, spool, 1, findings)
-    replay.check_all(terms, inventory, {})
+    run = RecordedRun(scenario, world, contacts, log, ownership, history, spool)
+    Replay(run, 1, findings).check_all(terms, inventory, {})
     return findings.build_result(history.event_count)
 
 
@@ -105,7 +122,7 @@ def _check_published_models(
         if directory.get_model_path(model.version).exists()
         or (isinstance(last_version, int) and model.version <= last_version)
     }
-    for path in run_files.list_damaged_models(directory, names):
+    for path in list_damaged_models(directory, names):
         findings.add_violation("tensor-file-lost", f"models/{path.name} is missing or damaged")
 
 
@@ -116,13 +133,13 @@ def check_run(
     """Check a finished or stopped run. Raise InputError if its directory cannot be read."""
     if not isinstance(run_directory, RunDirectory):
         run_directory = RunDirectory(Path(run_directory))
-    with run_files.exclude_launchers(run_directory):
+    with exclude_launchers(run_directory):
         return _check_directory(run_directory, observed_path)
 
 
 def _check_directory(directory: RunDirectory, observed_path: Path | None) -> CheckResult:
     scenario, findings = run_files.read_scenario(directory), Findings()
-    summary = run_files.read_summary(directory)
+    summary = read_summary(directory)
     if summary is not None and summary.get("host_index"):
         raise InputError(f"{directory.root} is one host's part of a run. Check host 0's directory.")
     if not run_files.has_started_log(directory, scenario):
@@ -138,7 +155,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
 
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory, report_damage) as (entries, terms):
-            read_file = partial(run_files.read_tensor_file, directory)
+            read_file = partial(read_tensor_file, directory)
             log = replay_log(entries, terms, scenario.training, read_file, spool, findings)
         if log is None:
             findings.add_violation("log-malformed", "the log has no Genesis entry")
@@ -158,19 +175,13 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if local_files:
         start = local_files[0].start
         satellites = satellites[start.first_satellite : start.stop_satellite]
-    genesis = log.genesis
+    run = RecordedRun(scenario, world, contacts, log, ownership, history, spool)
+    counts, store_format = log.genesis.initial_counts, _get_store_format(log.genesis)
     with start_verification(
-        directory,
-        satellites,
-        genesis.initial_counts,
-        genesis.record_byte_count,
-        has_tile_references(genesis),
-        ownership.owned,
+        directory, satellites, counts, store_format, ownership.owned
     ) as await_inventory:
         worker_count = history.event_count // EVENTS_PER_WORKER
-        replay = Replay(
-            scenario, world, contacts, log, ownership, history, spool, worker_count, findings
-        )
+        replay = Replay(run, worker_count, findings)
         inventory = read_inventories(directory, log.last_plan)
         recoveries = inventory.list_recoveries()
         inventory.merge_inventory(await_inventory())
@@ -190,12 +201,12 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
             compute_bounds = partial(replay.compute_margin_bounds, replicated)
         margins = MarginRules(replay.compute_charged_margin, compute_bounds)
         debits = debits._replace(bundle_loads=bundle_loads)
-        check_summary(summary, log, history, scenario, world, debits, margins, findings)
+        check_summary(summary, run, debits, margins, findings)
         if is_undisturbed(log, history):
             BudgetCheck(world, log, history, findings).check_undebited_charges()
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         check_summary_parts(summary, findings)
-        if summary.get("model_sha256") != run_files.hash_model(directory):
+        if summary.get("model_sha256") != hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
         _check_published_models(directory, log, summary.get("model_version"), findings)
     return findings.build_result(history.event_count)

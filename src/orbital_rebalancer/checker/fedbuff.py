@@ -10,20 +10,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, Epoch
-from orbital_rebalancer.checker.charges import compute_nominal_ratio
-from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.energy.charges import compute_nominal_ratio
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.ownership import Ownership
-from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, format_tiles
-from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.history.events import History
+from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S, Epoch
+from orbital_rebalancer.checker.recorded_run import RecordedRun
+from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles, format_tiles
+from orbital_rebalancer.checker.traffic.hops import Traffic
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.exchange import BufferedUpdate, ExchangeOutcome
+from orbital_rebalancer.records.exchange import REACH_S, BufferedUpdate, ExchangeOutcome
 from orbital_rebalancer.records.tensor_files import convert_tensors_to_update
 from orbital_rebalancer.records.updates import WeightedSum
 from orbital_rebalancer.records.work import CODEC_FLOPS
-from orbital_rebalancer.scenario.schema import Scenario
 
 Key = tuple[int, int]
 """The satellite and the epoch of a training."""
@@ -61,19 +59,20 @@ def _index_messages(traffic: Traffic) -> _Messages:
 class FedBuffCheck:
     """It does nothing in a job without an Exchange."""
 
-    def __init__(
-        self,
-        scenario: Scenario,
-        log: LogReplay,
-        ownership: Ownership,
-        history: History,
-        contacts: RecordArray,
-        findings: Findings,
-    ) -> None:
+    def __init__(self, run: RecordedRun, findings: Findings) -> None:
+        scenario, world, contacts, log, ownership, history, _ = run
         self._scenario, self._log, self._ownership = scenario, log, ownership
         self._light_s, self._findings = np.append(contacts["light_s"], 0.0), findings
         self.is_used = scenario.training.is_asynchronous
         self._has_faults = scenario.faults.has_faults or any(history.fault_events.values())
+        self._contacts = contacts
+        self._buffer_size = scenario.training.get_buffer_size(log.satellite_count)
+        self._session_times_s = np.full(log.satellite_count, -np.inf)
+        self._capture_counts = np.zeros(log.satellite_count, np.int64)
+        if world.captures:
+            self._capture_counts = world.captures.schedule.label_counts.sum(axis=1)
+        self._covered_counts = np.zeros_like(self._capture_counts)
+        """By satellite, the captures that the replayed commits cover."""
         self._trainings: dict[Key, _Training] = {}
         self._uplinks: dict[int, tuple[int, int]] = {}
         """By satellite, the base_epoch and the confirmed bytes of its unfinished uplink."""
@@ -87,6 +86,8 @@ class FedBuffCheck:
                 self._report("wrong-buffer", epoch, "its plan has no sessions, but it uses updates")
             if epoch.plans[0].schedule.exchange and not self.is_used:
                 self._report("wrong-buffer", epoch, "it has sessions, but the job is synchronous")
+            for report in (epoch.commit.captures or ()) if epoch.commit else ():
+                self._covered_counts[report.satellite] = report.stop_number
         findings.unverified["tensor-file-lost"] += sum(
             not log.models.load_tensors(update.file) for update in self._buffer
         )
@@ -131,10 +132,12 @@ class FedBuffCheck:
         arrival_s = schedule.start_s
         for update in outcome.arrivals:
             arrival_s = max(arrival_s, self._add_arrival(epoch, update, requests))
+        self._check_arrival_order(epoch, outcome)
         self._apply_discards(epoch, outcome)
         if outcome.applied or epoch.round:
             self._check_step(epoch, outcome)
             self._check_step_time(epoch, arrival_s)
+        self._session_times_s[schedule.exchange.sessions["satellite"]] = schedule.deadline_s
 
     def _add_arrival(self, epoch: Epoch, update: BufferedUpdate, requests: dict[int, int]) -> float:
         """Append update to the buffer, and return when it has arrived."""
@@ -157,6 +160,14 @@ class FedBuffCheck:
             phrase = f"{subject} started from version {version}, not {update.base_version}"
             self._report("wrong-staleness", epoch, phrase)
         return float(hop["end_s"] + self._light_s.take(hop["contact"], mode="clip"))
+
+    def _check_arrival_order(self, epoch: Epoch, outcome: ExchangeOutcome) -> None:
+        """The order decides which updates a step takes, and which of two overlapping ones stays."""
+        hops = epoch.plans[0].schedule.hops
+        ends_s = dict(hops[hops["kind"] == HopKind.REDUCE][["source", "end_s"]].tolist())
+        times_s = [ends_s[item.satellite] for item in outcome.arrivals if item.satellite in ends_s]
+        if (np.diff(times_s) < -TIME_TOLERANCE_S).any():
+            self._report("wrong-buffer", epoch, "its updates are not in the order of their hops")
 
     def _get_version(self, training: _Training) -> int:
         return self._log.epochs[training.base_epoch - 1].base.round_count
@@ -194,9 +205,28 @@ class FedBuffCheck:
         self._buffer = kept if reasons else self._buffer
         self._findings.counts["discarded_update_count"] += len(reasons)
 
+    def _count_able_satellites(self, epoch: Epoch) -> int:
+        """Count those that are in reach and not silent, and own or will capture an intact tile."""
+        count, start_s, rows = self._log.satellite_count, epoch.base.time_s, self._contacts
+        rows = rows[(rows["end_s"] > start_s) & (rows["start_s"] < start_s + REACH_S)]
+        uplinked = rows["target"][rows["source"] >= count]
+        downlinked = rows["source"][rows["target"] >= count]
+        is_in_reach = np.isin(np.arange(count), np.intersect1d(uplinked, downlinked))
+        is_in_reach |= self._session_times_s >= start_s - REACH_S
+        if epoch.base.commit:
+            is_in_reach &= ~epoch.base.commit.silent
+        is_able = self._covered_counts < self._capture_counts
+        for satellite, tiles in enumerate(self._ownership.tiles[:count]):
+            owned = tiles.seek_commit(epoch.base.base_epoch).list_ranges()
+            is_able[satellite] |= bool(tiles.missing.find_absent(owned))
+        return int((is_able & is_in_reach).sum())
+
     def _check_step(self, epoch: Epoch, outcome: ExchangeOutcome) -> None:
-        training = self._scenario.training
-        size = training.get_buffer_size(self._log.satellite_count)
+        training, size = self._scenario.training, self._buffer_size
+        if 0 < len(outcome.applied) < size and len(outcome.applied) >= self._count_able_satellites(
+            epoch
+        ):
+            size = len(outcome.applied)
         keys, buffered = (
             [row[:2] for row in outcome.applied],
             {item.key: item for item in self._buffer},
@@ -230,7 +260,8 @@ class FedBuffCheck:
         if epoch.round is None or epoch.round.contributions.tolist() != rows:
             self._report("update-sum-mismatch", epoch, "the version is not of the step's updates")
         self._findings.counts["contribution_count"] += len(rows)
-        self._check_stored_weights(epoch, [row[3] for row in outcome.applied])
+        share = len(outcome.applied) / self._buffer_size
+        self._check_stored_weights(epoch, [row[3] * share for row in outcome.applied])
 
     def _check_stored_weights(self, epoch: Epoch, weights: list[float]) -> None:
         """The newest version's file holds the arguments of its step."""
@@ -246,10 +277,7 @@ class FedBuffCheck:
     def _check_step_time(self, epoch: Epoch, arrival_s: float) -> None:
         """The ground decodes every update, and starts once the last one has arrived."""
         spec, ground, schedule = epoch.spec, self._scenario.ground, epoch.plans[0].schedule
-        size, required_s = (
-            self._scenario.training.get_buffer_size(self._log.satellite_count),
-            math.inf,
-        )
+        size, required_s = self._buffer_size, math.inf
         if spec is not None:
             flops = max(spec.server_flops, size * CODEC_FLOPS * spec.value_count)
             ratio = compute_nominal_ratio(self._scenario, self._log)
@@ -261,7 +289,8 @@ class FedBuffCheck:
     def bound_trainings(self, trainings: RecordArray) -> RecordArray:
         """End a TRAINED row with its epoch, if a later fault may have interrupted it.
 
-        Only an update that has arrived, or a job without faults, shows that none has.
+        Only an update that has arrived, or a job without faults, shows that none has. The debit
+        must cover the whole training in either case.
         """
         if not (self._trainings and self._has_faults):
             return trainings

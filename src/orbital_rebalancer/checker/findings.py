@@ -5,33 +5,12 @@ from typing import Literal
 
 import msgspec
 
+from orbital_rebalancer.checker.codes import CODE_MEANINGS
+
 MAX_VIOLATIONS_PER_CODE = 50
 
-_CODES = {
-    "P1": "unplanned-handoff handoff-not-owned broken-route handoff-not-sent missing-receipt "
-    "receipt-before-sync stored-twice delete-before-commit deleted-owned-tile tile-lost "
-    "unexplained-loss-report final-store-incomplete checksum-sum-mismatch "
-    "delete-before-release deleted-last-copy storage-exceeded restored-without-archive "
-    "stored-other-bytes removed-unreleased-tile deleted-absent-tile "
-    "tile-captured-twice capture-unscheduled capture-dropped",
-    "P2": "log-malformed broken-hash-chain entry-out-of-order stale-term-entry election-mismatch "
-    "appended-entry-lost version-not-consecutive time-not-increasing published-before-durable "
-    "wrong-base-model wrong-server-step tensor-file-lost target-not-met wrong-broadcast "
-    "wrong-checkpoint round-without-version leader-without-lease leader-without-state "
-    "commit-before-arrival",
-    "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
-    "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
-    "trained-before-capture wrong-buffer wrong-staleness contribution-not-sent",
-    "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat "
-    "budget-exceeded unmetered-debit",
-    "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
-    "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
-    "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap "
-    "wrong-training-charge action-during-outage",
-    "records": "history-malformed history-incomplete unlogged-plan summary-mismatch fault-mismatch",
-}
-PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}
-"""The promise of each violation code. docs/checker.md defines the codes."""
+PROMISES = {code: promise for promise, codes in CODE_MEANINGS.items() for code in codes}
+"""The promise of each violation code."""
 
 Verdict = Literal["passed", "incomplete", "violated"]
 """incomplete: there is no violation, but tiles are missing, or evidence is."""
@@ -95,7 +74,7 @@ class Findings:
 
     def build_result(self, event_count: int) -> CheckResult:
         """Return the result."""
-        promises: dict[str, Verdict] = dict.fromkeys(_CODES, "passed")
+        promises: dict[str, Verdict] = dict.fromkeys(CODE_MEANINGS, "passed")
         verdict: Verdict = "passed"
         if self.counts["missing_tile_count"]:
             verdict = promises["P1"] = "incomplete"

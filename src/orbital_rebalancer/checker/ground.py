@@ -7,13 +7,18 @@ from itertools import pairwise
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, Epoch
-from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
-from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.energy.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.ownership import Ownership
-from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
+from orbital_rebalancer.checker.history.events import History
+from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S, Epoch
+from orbital_rebalancer.checker.log.commit_log import LogReplay
+from orbital_rebalancer.checker.tiles.ownership import Ownership
+from orbital_rebalancer.checker.tiles.tile_set import (
+    TileSet,
+    count_tiles,
+    find_repeated,
+    format_tiles,
+)
 from orbital_rebalancer.records.ground import RECORDS_NAME, TILE_IDS_NAME, GroundRound
 from orbital_rebalancer.records.history import GroundTrained
 from orbital_rebalancer.records.references import build_references, compute_digests

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 
-from orbital_rebalancer.base.parallel import Item, Result, get_core_count, start_map
+from orbital_rebalancer.base.processes.parallel import Item, Result, get_core_count, start_map
 
 BATCHES_PER_WORKER = 4
 

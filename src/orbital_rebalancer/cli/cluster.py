@@ -51,9 +51,9 @@ def launch_cluster(
 
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.compat.conversion.directory import convert_run
+    from orbital_rebalancer.jobs.preview.resources import require_host_resources
     from orbital_rebalancer.records.run_directory import RunDirectory
     from orbital_rebalancer.runs.launch_inputs import open_inputs
-    from orbital_rebalancer.runs.resources import require_host_resources
     from orbital_rebalancer.runs.run import HostOptions, launch_host
     from orbital_rebalancer.transport.credentials import read_secret
 

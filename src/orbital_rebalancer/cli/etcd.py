@@ -40,7 +40,7 @@ def run_etcd(
 ) -> None:
     """Run a three-member etcd for the commit log, or this host's member of one, until stopped."""
     from orbital_rebalancer.etcd import config as etcd_config
-    from orbital_rebalancer.runtime.etcd_cluster import run_members
+    from orbital_rebalancer.runtime.hosts.etcd_cluster import run_members
     from orbital_rebalancer.transport.addresses import is_loopback
     from orbital_rebalancer.transport.credentials import read_secret
 

@@ -19,7 +19,7 @@ def print_events(
     ] = False,
 ) -> None:
     """Print one line of JSON for each model version of a run, comparison or sweep."""
-    from orbital_rebalancer.runs.version_events import iterate_events
+    from orbital_rebalancer.results.version_events import iterate_events
 
     HEARTBEAT.show_line = lambda text: None
     for event in iterate_events(directory, after, follow):

@@ -96,7 +96,8 @@ def compare_policies(
         str,
         typer.Option(
             metavar="A,B",
-            help="Policies or variants. The first is the reference. Default: planned,none,full.",
+            help="Policies, variants or algorithms. The first is the reference. "
+            "Default: planned,none,full.",
         ),
     ] = "",
     algorithms: Annotated[
@@ -132,7 +133,7 @@ def compare_policies(
         raise InputError(f"--accuracies {accuracies!r}: expected numbers.") from error
     times_s = [parse_duration("--times", text) for text in times.split(",") if text.strip()]
 
-    from orbital_rebalancer.experiments.compare import run_comparison
+    from orbital_rebalancer.experiments.compare import ComparisonDesign, run_comparison
     from orbital_rebalancer.scenario.loader import load_scenario, remove_variant_keys
 
     overrides = collect_overrides(assignments, None, seed)
@@ -140,16 +141,16 @@ def compare_policies(
         load_scenario(scenario_path, overrides, variants or ()), overrides
     )
     default_count = DEFAULT_SEED_COUNT if seed is None else 1
-    comparison = run_comparison(
-        scenario,
-        [name.strip() for name in policies.split(",") if policies],
-        range(scenario.seed, scenario.seed + default_count) if seeds is None else seeds,
-        accuracy_values,
-        not fixed_start,
-        _build_options(output, jobs, shard, keep_runs, engine, overrides),
-        [name.strip() for name in algorithms.split(",") if algorithms],
-        times_s,
+    design = ComparisonDesign(
+        names=[name.strip() for name in policies.split(",") if policies],
+        algorithms=[name.strip() for name in algorithms.split(",") if algorithms],
+        seeds=range(scenario.seed, scenario.seed + default_count) if seeds is None else seeds,
+        vary_start_time=not fixed_start,
+        accuracies=accuracy_values,
+        times_s=times_s,
     )
+    options = _build_options(output, jobs, shard, keep_runs, engine, overrides)
+    comparison = run_comparison(scenario, design, options)
     if as_json:
         print_json(comparison)
     elif comparison["accuracies"]:
@@ -250,16 +251,17 @@ def _print_progress(results: "Sequence[CellResult]", index: int | None) -> None:
 def _describe_result(result: "CellResult") -> str:
     from orbital_rebalancer.experiments.preflight import format_labels
 
-    detail = result.summary.get("reason", "")
+    status, detail = str(result.status), result.summary.get("reason", "")
     if result.status == "reached":
         detail = f"{result.summary['mission_time_s']:,.0f} s"
         if result.cell.scenario.training.has_fixed_duration:
-            detail += f", test accuracy {result.summary['test_accuracy']:.3f}"
+            status = "reached the horizon"
+            detail = f"test accuracy {result.summary['test_accuracy']:.3f}"
     elif (
         time_s := result.summary.get("predicted_mission_time_s")
     ) and result.status == "predicted":
         detail = f"{time_s:,.0f} s"
-    return f"{format_labels(result.cell.labels)}: {result.status}, {detail}"
+    return f"{format_labels(result.cell.labels)}: {status}, {detail}"
 
 
 def _print_accuracies(comparison: dict[str, Any]) -> None:

@@ -7,9 +7,10 @@ import os
 import signal
 import sys
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperCommand, TyperGroup
 
 from orbital_rebalancer.base.errors import (
     InfeasibleError,
@@ -17,7 +18,7 @@ from orbital_rebalancer.base.errors import (
     ViolationError,
     translate_file_errors,
 )
-from orbital_rebalancer.base.parallel import WorkerStallError
+from orbital_rebalancer.base.processes.parallel import WorkerStallError
 from orbital_rebalancer.cli import (
     calibration,
     cluster,
@@ -66,7 +67,27 @@ COMMANDS: dict[str, dict[str, Callable[..., object]]] = {
     },
 }
 
+
+class _Command(TyperCommand):
+    def get_params(self, ctx: Any) -> list[Any]:
+        return _clear_flag_metavars(super().get_params(ctx))
+
+
+class _Group(TyperGroup):
+    def get_params(self, ctx: Any) -> list[Any]:
+        return _clear_flag_metavars(super().get_params(ctx))
+
+
+def _clear_flag_metavars(parameters: list[Any]) -> list[Any]:
+    """Typer 0.37 lists a flag as `--check <bool>` in --help, although it accepts no value."""
+    for parameter in parameters:
+        if getattr(parameter, "is_flag", False):
+            parameter.metavar = ""
+    return parameters
+
+
 app = typer.Typer(
+    cls=_Group,
     add_completion=False,
     no_args_is_help=True,
     pretty_exceptions_enable=False,
@@ -77,7 +98,7 @@ app = typer.Typer(
 )
 for panel_title, panel_commands in COMMANDS.items():
     for command_name, function in panel_commands.items():
-        app.command(command_name, rich_help_panel=panel_title)(function)
+        app.command(command_name, cls=_Command, rich_help_panel=panel_title)(function)
 
 
 def print_version(is_requested: bool) -> None:
@@ -112,7 +133,7 @@ def main() -> None:
         _exit_with_error("stopped", INTERRUPT_MESSAGE, EXIT_INTERRUPTED)
     except SystemExit as error:  # typer has handled an interrupt, or printed a usage error
         if error.code == EXIT_INTERRUPTED:
-            _print_error_object(INTERRUPT_MESSAGE, EXIT_INTERRUPTED)
+            _exit_with_error("stopped", INTERRUPT_MESSAGE, EXIT_INTERRUPTED)
         elif format_message := getattr(error.__context__, "format_message", None):
             _print_error_object(format_message(), EXIT_BAD_INPUT)
         raise

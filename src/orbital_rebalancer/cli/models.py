@@ -24,9 +24,9 @@ def predict_classes(
     as_json: JsonOption = False,
 ) -> None:
     """Classify a directory of images with a trained model."""
-    from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
+    from orbital_rebalancer.jobs.output_files import has_columns, require_replaceable, write_output
     from orbital_rebalancer.scenario.tables import write_table
-    from orbital_rebalancer.training.export import Prediction, predict_images
+    from orbital_rebalancer.training.models.export import Prediction, predict_images
 
     if output is not None:
         require_replaceable(output, "predict", is_own_kind=has_columns(output, Prediction._fields))

@@ -5,6 +5,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from orbital_rebalancer.base.errors import InputError
+
 if TYPE_CHECKING:
     from orbital_rebalancer.scenario.schema import Scenario
 
@@ -55,7 +57,7 @@ def resolve_scenario(
 
     Raise InputError if --set names a key that has no effect.
     """
-    from orbital_rebalancer.runs.unused_keys import require_used_keys
+    from orbital_rebalancer.jobs.unused_keys import require_used_keys
     from orbital_rebalancer.scenario.loader import load_scenario
 
     overrides = collect_overrides(assignments, policy, seed)
@@ -68,7 +70,13 @@ def collect_overrides(
     assignments: list[str] | None, policy: str | None, seed: int | None
 ) -> dict[str, object]:
     from orbital_rebalancer.scenario.loader import parse_overrides
+    from orbital_rebalancer.scenario.validation import BUILTIN_ALGORITHMS
 
+    if policy in BUILTIN_ALGORITHMS:
+        raise InputError(
+            f"--policy {policy}: {policy} is a training algorithm, and a policy decides which "
+            f"tiles move. Pass --set training.algorithm={policy}."
+        )
     options = {"planner.policy": policy, "seed": seed}
     given_options = {name: value for name, value in options.items() if value is not None}
     return parse_overrides(assignments or ()) | given_options

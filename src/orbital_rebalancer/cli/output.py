@@ -9,19 +9,22 @@ from typing import Any, TextIO
 
 from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
-from orbital_rebalancer.runs.class_recalls import list_zero_recall_classes
+from orbital_rebalancer.results.class_recalls import list_zero_recall_classes
+from orbital_rebalancer.results.objective import has_fixed_duration
 
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
 EXIT_NOT_REACHED = 3
 EXIT_INCOMPLETE = 4
 VERDICT_EXIT_STATUSES = {"passed": 0, "violated": EXIT_FAILURE, "incomplete": EXIT_INCOMPLETE}
+MAX_PRINTED_NAME_COUNT = 10
 MAIN_SUMMARY_KEYS = (
     "state", "directory", "policy", "reached_target", "reason", "mission_time_s",
     "predicted_mission_time_s", "wall_time_s", "round_count", "model_version", "test_accuracy",
     "min_class_recall", "tile_count", "moved_tile_count", "energy_wh", "min_reserve_margin_wh",
     "model_sha256",
 )  # fmt: skip
+TARGET_KEYS = ("reached_target", "predicted_mission_time_s")
 NONZERO_SUMMARY_KEYS = (
     "leader_change_count", "abandoned_round_count", "energy_after_target_wh", "ground_training_s",
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
@@ -65,7 +68,7 @@ def _add_line_buffer(stream: TextIO) -> TextIO:
 
 
 def print_json(value: Any) -> None:
-    from orbital_rebalancer.runs.outputs import format_json
+    from orbital_rebalancer.jobs.outputs import format_json
 
     print(format_json(value), end="")
 
@@ -106,8 +109,18 @@ def print_fields(fields: Mapping[str, Any]) -> None:
 
 
 def select_summary_fields(summary: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the main keys of a run's summary, and the optional ones that are not zero."""
+    """Return the main keys of a run's summary, and the optional ones that are not zero.
+
+    A run with a fixed duration has no target, so the keys about the target are omitted.
+    """
     summary = {**summary, "zero_recall_classes": list_zero_recall_classes(summary)}
+    if has_fixed_duration(summary):
+        summary = {name: value for name, value in summary.items() if name not in TARGET_KEYS}
+    if ground_s := summary.get("ground_training_s"):
+        summary |= {"ground_training_s": f"{format_cell(ground_s)} (predicted, not measured)"}
+    if (count := len(names := summary.get("silent_satellites") or ())) > MAX_PRINTED_NAME_COUNT:
+        listed = format_cell(names[:MAX_PRINTED_NAME_COUNT])
+        summary |= {"silent_satellites": f"{listed} and {count - MAX_PRINTED_NAME_COUNT:,} more"}
     return {name: summary[name] for name in MAIN_SUMMARY_KEYS if name in summary} | {
         name: summary[name] for name in NONZERO_SUMMARY_KEYS if summary.get(name)
     }

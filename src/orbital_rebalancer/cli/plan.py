@@ -32,7 +32,7 @@ TIME_USE_NAMES = {
     "link_s": "on links",
     "contact_wait_s": "waiting for contacts",
     "energy_wait_s": "waiting for energy",
-    "store_and_forward_s": "on leases, handovers and the last checkpoints",
+    "store_and_forward_s": "on leases, leadership transfers and the last checkpoints",
 }
 
 
@@ -51,8 +51,8 @@ def plan_moves(
     """Print the proposed moves and the predicted time and energy. Starts no cluster."""
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
-    from orbital_rebalancer.runs.inputs import load_inputs
-    from orbital_rebalancer.runs.plan import build_plan_report
+    from orbital_rebalancer.jobs.inputs import load_inputs
+    from orbital_rebalancer.jobs.preview.plan import build_plan_report
 
     with isolate_user_code() as convert_path:
         report = build_plan_report(load_inputs(scenario), output and convert_path(output))

@@ -1,6 +1,8 @@
 """The `run` and `resume` commands."""
 
-from contextlib import chdir
+import shlex
+from collections.abc import Iterator
+from contextlib import chdir, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -32,11 +34,11 @@ from orbital_rebalancer.cli.output import (
 )
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
-from orbital_rebalancer.runs.class_recalls import list_recall_warnings
-from orbital_rebalancer.runs.objective import has_fixed_duration, is_successful
+from orbital_rebalancer.results.class_recalls import list_recall_warnings
+from orbital_rebalancer.results.objective import has_fixed_duration, is_successful
 
 if TYPE_CHECKING:
-    from orbital_rebalancer.runs.inputs import Inputs
+    from orbital_rebalancer.jobs.inputs import Inputs
 
 CheckOption = Annotated[
     bool, typer.Option("--check", help="Check the finished run, and exit 1 or 4 unless it passes.")
@@ -65,8 +67,8 @@ def run_job(
     require_supported_log(engine, scenario.cluster.etcd_endpoints)
 
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.runs.outputs import choose_run_directory
-    from orbital_rebalancer.runs.resources import prepare_run
+    from orbital_rebalancer.jobs.outputs import choose_run_directory
+    from orbital_rebalancer.jobs.preview.resources import prepare_run
     from orbital_rebalancer.runs.run import run_scenario
 
     name = scenario_path.stem if scenario_path else "small"
@@ -76,7 +78,7 @@ def run_job(
             directory = output or choose_run_directory(name)
         print_settings(inputs)
         print_message(f"Output: {directory}")
-        with display_progress(scenario.training) as on_progress:
+        with _suggest_resume(directory), display_progress(scenario.training) as on_progress:
             summary = run_scenario(inputs, convert_path(directory), on_progress, engine)
     finish_run(directory, summary, check, as_json)
 
@@ -103,17 +105,28 @@ def resume_job(
     """Continue a stopped run from its last commit, or restore the tiles that a run lacks."""
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.compat.conversion.resume import convert_and_resume
-    from orbital_rebalancer.runs.status import require_run_directory
+    from orbital_rebalancer.results.status import require_run_directory
     from orbital_rebalancer.scenario.stored import read_stored_scenario
 
     scenario = read_stored_scenario(require_run_directory(directory).scenario)
     path, secret_file = directory.absolute(), secret_file and secret_file.absolute()
     with (
+        _suggest_resume(directory),
         isolate_user_code(),
         display_progress(scenario.training) as on_progress,
     ):
         summary = convert_and_resume(path, on_progress, assignments or (), finish, secret_file)
     finish_run(directory, summary, check, as_json)
+
+
+@contextmanager
+def _suggest_resume(directory: Path) -> Iterator[None]:
+    """After a KeyboardInterrupt, print the command that continues the run in directory."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        print_message(f"To continue: orbital-rebalancer resume {shlex.quote(str(directory))}")
+        raise
 
 
 def print_settings(inputs: "Inputs") -> None:
@@ -156,7 +169,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     result = summary | {"directory": directory}
     report = None
     if check:
-        from orbital_rebalancer.runs.check import build_check_report
+        from orbital_rebalancer.results.check import build_check_report
 
         report = build_check_report(directory)
         result |= {name: report[name] for name in ("verdict", "violations")}
@@ -179,6 +192,8 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         )
         if has_fixed_duration(summary):
             advice = "A job with a fixed duration restores no tile after its horizon."
+        elif "training.horizon_s" in summary["reason"]:
+            advice = f"With a later horizon (`--set training.horizon_s=SECONDS`), {advice}"
         print_message(f"Incomplete: {missing_count:,} tiles are missing. {advice}")
         if unverified_count := summary.get("unverified_tile_count"):
             print_message(

@@ -33,7 +33,7 @@ DirectoryArgument = Annotated[
 
 def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
     """Show a live, stopped or finished run, comparison or sweep."""
-    from orbital_rebalancer.runs.status import read_status
+    from orbital_rebalancer.results.status import read_status
 
     status = read_status(directory)
     if as_json:
@@ -57,7 +57,7 @@ def check_promises(
     as_json: JsonOption = False,
 ) -> None:
     """Verify P1 to P4 and the link schedule from the history and the satellites' stores."""
-    from orbital_rebalancer.runs.check import build_check_report
+    from orbital_rebalancer.results.check import build_check_report
 
     report = build_check_report(directory, observed)
     if as_json:
@@ -96,7 +96,7 @@ def write_html_report(
     ] = None,
     figures: Annotated[
         Literal["svg", "pdf"] | None,
-        typer.Option(help="Also export the figures in this format, and the tables as CSV."),
+        typer.Option(help="Also export the figures as svg or pdf, and the tables as CSV."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

@@ -40,7 +40,7 @@ def write_scenario(
     as_json: JsonOption = False,
 ) -> None:
     """Write a scenario with every key and its description."""
-    from orbital_rebalancer.runs.outputs import prepare_output_file
+    from orbital_rebalancer.jobs.outputs import prepare_output_file
     from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
     from orbital_rebalancer.scenario.paths import encode_path, map_paths
     from orbital_rebalancer.scenario.reference import format_template
@@ -77,9 +77,9 @@ def validate_scenario(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.run import print_settings
-    from orbital_rebalancer.runs.inputs import load_inputs
-    from orbital_rebalancer.runs.resources import format_bytes
-    from orbital_rebalancer.runs.validate import validate_inputs
+    from orbital_rebalancer.jobs.inputs import load_inputs
+    from orbital_rebalancer.jobs.preview.resources import format_bytes
+    from orbital_rebalancer.jobs.preview.validate import validate_inputs
 
     with isolate_user_code() as convert_path:
         inputs = load_inputs(scenario)
@@ -102,7 +102,7 @@ def write_contact_plan(
     scenario_path: ScenarioArgument = None,
     file_format: Annotated[
         Literal["csv", "ion", "hdtn"] | None,
-        typer.Option("--format", help="Default: by the file's suffix."),
+        typer.Option("--format", help="csv, ion or hdtn. Default: by the file's suffix."),
     ] = None,
     until_s: Annotated[
         float | None, typer.Option(help="End in mission time. Default: training.horizon_s.")
@@ -127,7 +127,7 @@ def write_contact_plan(
     from orbital_rebalancer.constellation.contact_table import get_contact_format
     from orbital_rebalancer.constellation.export import export_contacts
     from orbital_rebalancer.constellation.world import build_world
-    from orbital_rebalancer.runs.output_files import write_output
+    from orbital_rebalancer.jobs.output_files import write_output
     from orbital_rebalancer.scenario.reference import format_value
 
     world = build_world(scenario)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, redirect_stdout, suppress
 from pathlib import Path
 
-from orbital_rebalancer.base.descriptors import preserve_working_directory
+from orbital_rebalancer.base.processes.descriptors import preserve_working_directory
 
 _OUTPUT_PATHS = ("/dev/stdout", "/dev/fd/1", "/proc/self/fd/1")
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.constellation.geometry import (
     ASTRONOMICAL_UNIT_KM,
     DAY_S,

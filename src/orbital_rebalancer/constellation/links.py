@@ -63,7 +63,7 @@ class OpenLinks:
         self.row_starts_s: FloatArray = np.empty(0)
         """The start of each link's unfinished row. In the future during set-up."""
 
-    def advance(self, time_s: float, frame: Frame, next_frame: Frame) -> RecordArray:
+    def advance_frame(self, time_s: float, frame: Frame, next_frame: Frame) -> RecordArray:
         """Advance from time_s by STEP_S. Return the rows that end at time_s, in one direction."""
         rule = self._rule
         next_ranges_km = rule.measure_ranges(next_frame, self._firsts, self._seconds)
@@ -245,7 +245,7 @@ class LinkSimulator:
         if len(self._frames) < 2:
             self._frames = list(self._compute_frames())
         frame, next_frame = self._frames.pop(0), self._frames[0]
-        tables = [links.advance(self._time_s, frame, next_frame) for links in self._link_sets]
+        tables = [links.advance_frame(self._time_s, frame, next_frame) for links in self._link_sets]
         self._time_s += STEP_S
         return tables
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import map_in_threads
+from orbital_rebalancer.base.processes.parallel import map_in_threads
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset

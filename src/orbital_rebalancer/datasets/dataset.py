@@ -22,12 +22,12 @@ from orbital_rebalancer.base.legacy_readers import (
     is_orientation_ignored,
     is_resuming,
 )
-from orbital_rebalancer.base.scratch import trim_heap
-from orbital_rebalancer.base.system_limits import (
+from orbital_rebalancer.base.processes.system_limits import (
     Limit,
     list_address_space_limits,
     list_memory_limits,
 )
+from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import (
     check_free_space,

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
@@ -59,6 +59,16 @@ class ImageManifest:
         raise InputError(f"{self.describe_row(row_index)}: {cause}")
 
 
+class ManifestColumns(NamedTuple):
+    """The columns as they were read, before any validation."""
+
+    paths: list[str]
+    texts: dict[str, list[str]]
+    coordinates: dict[str, FloatArray]
+    """Has both keys of COORDINATE_LIMITS_DEG, or is empty."""
+    capture_times_s: FloatArray | None
+
+
 def list_manifest_columns(path: str) -> list[str]:
     """Return those of OPTIONAL_COLUMNS that the table has."""
     return list(filter(read_table(path, REQUIRED_COLUMNS).has_column, OPTIONAL_COLUMNS))
@@ -79,14 +89,12 @@ def read_image_manifest(path: str) -> ImageManifest:
     capture_times_s = None
     if table.has_column(CAPTURE_TIME_COLUMN):
         capture_times_s = table.get_numbers(CAPTURE_TIME_COLUMN, allow_empty=True)
+    paths = [posixpath.normpath(cell.replace("\\", "/")) for cell in table.get_text("path")]
     return build_image_manifest(
         path,
         partial(_describe_table_row, path, table.row_numbers),
-        [posixpath.normpath(cell.replace("\\", "/")) for cell in table.get_text("path")],
-        texts,
-        coordinates,
+        ManifestColumns(paths, texts, coordinates, capture_times_s),
         tuple(format_column_notice(path, table.list_unknown_columns())),
-        capture_times_s,
     )
 
 
@@ -97,13 +105,11 @@ def _describe_table_row(path: str, row_numbers: Sequence[int], row_index: int) -
 def build_image_manifest(
     origin: str,
     describe_row: Callable[[int], str],
-    paths: list[str],
-    texts: dict[str, list[str]],
-    coordinates: dict[str, FloatArray],
-    notices: tuple[str, ...] = (),
-    capture_times_s: FloatArray | None = None,
+    columns: ManifestColumns,
+    notices: tuple[str, ...],
 ) -> ImageManifest:
-    """Validate the columns. coordinates has both keys of COORDINATE_LIMITS_DEG, or is empty."""
+    """Validate columns."""
+    paths, texts, coordinates, capture_times_s = columns
     texts = {
         name: ["" if cell.lower() in MISSING_VALUES else cell for cell in cells]
         for name, cells in texts.items()

@@ -14,7 +14,7 @@ from PIL import Image
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
-from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.base.processes.parallel import start_map
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.large_arrays import ArrayPool, allocate_array, map_images
 from orbital_rebalancer.datasets.layout import summarize_names

@@ -11,7 +11,7 @@ from numpy.typing import DTypeLike, NDArray
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.system_limits import list_memory_limits
+from orbital_rebalancer.base.processes.system_limits import list_memory_limits
 from orbital_rebalancer.datasets.cache import check_free_space, lock_entry
 
 PEAK_COPY_COUNT = 5

@@ -7,7 +7,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.files import publish_file, sync_path
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.records.references import build_references
 

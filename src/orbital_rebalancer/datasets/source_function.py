@@ -22,7 +22,7 @@ from PIL import Image
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import call_in_worker
+from orbital_rebalancer.base.processes.parallel import call_in_worker
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.datasets.cache import lock_entry
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
@@ -32,6 +32,7 @@ from orbital_rebalancer.datasets.image_manifest import (
     NUMBER_COLUMNS,
     TEXT_COLUMNS,
     ImageManifest,
+    ManifestColumns,
     build_image_manifest,
 )
 from orbital_rebalancer.datasets.source_image import SourceImage
@@ -77,14 +78,13 @@ def open_source_function(import_path: str) -> Iterator[ImageManifest]:
         }
         has_coordinates = not names.isdisjoint(COORDINATE_LIMITS_DEG)
         coordinates = {name: numbers[name] for name in COORDINATE_LIMITS_DEG if has_coordinates}
+        hashes = [item.content_hash for item in items]
+        capture_times_s = numbers[CAPTURE_TIME_COLUMN] if CAPTURE_TIME_COLUMN in names else None
         manifest = build_image_manifest(
             origin,
             partial(_describe_item, origin),
-            [item.content_hash for item in items],
-            texts,
-            coordinates,
+            ManifestColumns(hashes, texts, coordinates, capture_times_s),
             tuple(format_notice(f"{origin}: ignored these keys", sorted(unknown_keys))),
-            numbers[CAPTURE_TIME_COLUMN] if CAPTURE_TIME_COLUMN in names else None,
         )
         del items
         yield dataclasses.replace(manifest, read_image=read_spooled_image)

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import grpc
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.child_process import start_child
+from orbital_rebalancer.base.processes.child_process import start_child
 from orbital_rebalancer.etcd.config import (
     MEMBER_COUNT,
     PLAINTEXT_MARKER_NAME,

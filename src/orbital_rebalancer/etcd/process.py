@@ -6,7 +6,7 @@ import sys
 
 import msgspec
 
-from orbital_rebalancer.base.child_process import start_child
+from orbital_rebalancer.base.processes.child_process import start_child
 from orbital_rebalancer.etcd.config import ClusterConfig
 
 

@@ -4,7 +4,8 @@ A burst is a function of the seed, the nodes and the mission time. It needs no s
 so every process, host and restart agrees on it, at a cost that does not grow with the horizon.
 
 Time is divided into slots of faults.burst_s, and each slot of each link or satellite fails
-independently. checker/bursts.py computes the same slots, and stored runs depend on the formulas.
+independently. checker/traffic/bursts.py computes the same slots, and stored runs depend on the
+formulas.
 """
 
 import math

@@ -115,7 +115,7 @@ class FaultCollector:
         self.faults = FaultSet()
         self._node_names = node_names
         self._stores: dict[int, _StoreState] = {}
-        self._struck_stores: dict[int, _StoreState] = {}
+        self._damaged_stores: dict[int, _StoreState] = {}
         """Those with a stage."""
         self._failure_counts: Counter[str] = Counter()
         self._has_applied_events = True
@@ -166,10 +166,10 @@ class FaultCollector:
             fault = RealFault(f"store-{event.satellite}", self._node_names[event.satellite], cause)
             self.faults.unscheduled.setdefault(fault.fault_id, fault)
         if store.stage:
-            self._struck_stores[event.satellite] = store
+            self._damaged_stores[event.satellite] = store
 
     def _end_recoveries(self) -> None:
-        for satellite, store in list(self._struck_stores.items()):
+        for satellite, store in list(self._damaged_stores.items()):
             if store.stage == "recovered":
                 store.stage = None
-                del self._struck_stores[satellite]
+                del self._damaged_stores[satellite]

@@ -9,8 +9,8 @@ from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.leader import Leader
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.ground.leader import Leader
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     CallMessage,
@@ -142,11 +142,16 @@ class InProcessLoop(ABC):
         return message
 
     def send_frame(self, endpoint: int, frame: bytes) -> None:
-        self._deliveries.append((endpoint, frame))
+        self._enqueue_delivery(endpoint, frame)
+
+    def _enqueue_delivery(self, endpoint: int, delivery: bytes | Timeout | Tick) -> None:
+        """If the leader awaits nothing, the queue outlasts the attempt, and possibly the outage."""
+        if endpoint not in self._executor.down_satellites:
+            self._deliveries.append((endpoint, delivery))
 
     def send_notification(self, notification: Notification) -> None:
         if isinstance(notification, Timeout | Tick):
-            self._deliveries.append((notification.satellite, notification))
+            self._enqueue_delivery(notification.satellite, notification)
             return
         self._executor.add_event(notification)
         if not isinstance(notification, TickDone):

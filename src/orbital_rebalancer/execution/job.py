@@ -21,15 +21,15 @@ from orbital_rebalancer.execution.bursts import BitFlips, LinkBursts, SatelliteO
 from orbital_rebalancer.execution.fault_gate import FaultGate, TrueWorld
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.execution.throttle import count_finished_samples
-from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
+from orbital_rebalancer.planning.leadership.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
-from orbital_rebalancer.protocol.capture import BLINDING_FAULT_KINDS, Camera
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
-from orbital_rebalancer.protocol.model_server import ModelConfig
-from orbital_rebalancer.protocol.ownership import compute_initial_ranges
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.model_server import ModelConfig
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.protocol.satellite import SatelliteConfig
+from orbital_rebalancer.protocol.satellite.capture import BLINDING_FAULT_KINDS, Camera
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
+from orbital_rebalancer.protocol.state.ownership import compute_initial_ranges
 from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.records.captures import CaptureRecord
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -46,7 +46,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
-from orbital_rebalancer.training.export import encode_model
+from orbital_rebalancer.training.models.export import encode_model
 from orbital_rebalancer.training.trainer import Trainer
 
 _TIME_TOLERANCE_S = 1e-6

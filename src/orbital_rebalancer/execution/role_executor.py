@@ -5,11 +5,11 @@ from collections.abc import Callable
 from typing import Any
 
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.messages import CallMessage, Message, Tag
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.messages import CallMessage, Message, StepHint, Tag
 from orbital_rebalancer.protocol.orbit import calls
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.storage.part_store import PartStore
 
@@ -57,6 +57,10 @@ class RoleExecutor:
         self._machine.earlier_deadline_s = message.earlier_deadline_s
         self._handler = self._role.handle_call(call, message.tag.term, message.slot, message.time_s)
         self._resume_handler(None)
+
+    def prepare_step(self, hint: StepHint) -> None:
+        if self._role is not None and self._handler is None:
+            self._role.prepare_step(hint)
 
     def add_report(self, message: Message) -> None:
         """Take what the satellite sends to the leader that it runs."""

@@ -1,7 +1,8 @@
 """Executes a satellite's effects. The real process and the simulator both use it."""
 
 from collections.abc import Callable
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, partial
 from operator import attrgetter
 from typing import Any, Protocol
 
@@ -13,7 +14,7 @@ from orbital_rebalancer.execution.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.execution.link_sensor import LinkSensor
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     CallMessage,
     DeliveryFailure,
@@ -23,6 +24,7 @@ from orbital_rebalancer.protocol.messages import (
     Notification,
     PlanMessage,
     ReportMessage,
+    StepHint,
     SumChunk,
     Tag,
     Tick,
@@ -31,8 +33,8 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.protocol.orbit.calls import SaveParts
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
-from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
+from orbital_rebalancer.protocol.satellite.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent, UpdateCorrupted
 from orbital_rebalancer.records.store import Gauge
@@ -137,7 +139,6 @@ class SatelliteExecutor:
         machine: SatelliteMachine,
         store: TileStore,
         environment: SatelliteEnvironment,
-        satellite: int,
         satellite_count: int,
         has_barrier: bool,
         flush_frames: Callable[[], None] = lambda: None,
@@ -148,8 +149,8 @@ class SatelliteExecutor:
         self._store = store
         self._client_states = ClientStateLog(store.disk, store.record_damage, not has_barrier)
         self._environment = environment
-        self._link_sensor = LinkSensor(satellite, environment.read_contacts)
-        self._satellite = satellite
+        self._link_sensor = LinkSensor(machine.satellite, environment.read_contacts)
+        self._satellite = machine.satellite
         self._satellite_count = satellite_count
         self._has_barrier = has_barrier
         """See LeaderExecutor."""
@@ -161,13 +162,34 @@ class SatelliteExecutor:
         """The handler that awaits finish_training, and its model version."""
         self._flip_seed: int | None = None
         self._shutdown: effects.ShutDown | None = None
+        self.has_idle_time = False
+        """Set by a caller of run_idle_task. Otherwise SendHint and RunInBackground are skipped."""
+        self._idle_task: tuple[Tag, Callable[[], object]] | None = None
+        """It only fills a cache for the next call, and must not delay the round of its tag."""
 
     def handle_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
         """Process a message or an expired deadline."""
         if not isinstance(event, CallMessage):
             self._run_handler(self.machine.handle_event(event))
             return
+        self._idle_task = None
         self._get_role_executor().handle_call(event)
+
+    def add_hint(self, hint: StepHint) -> None:
+        if self._role is not None:
+            self._idle_task = hint.tag, partial(self._role.prepare_step, hint)
+
+    @property
+    def has_idle_task(self) -> bool:
+        return self._idle_task is not None
+
+    def run_idle_task(self) -> None:
+        """Do nothing until this satellite has forwarded the plan and the model, and trained."""
+        machine = self.machine
+        if self._idle_task and machine.tag >= self._idle_task[0] and not machine.has_model_work:
+            (_, task), self._idle_task = self._idle_task, None
+            with suppress(Exception):  # The call that needs the result raises it again.
+                task()
 
     def load_role(self, parts: dict[str, bytes]) -> None:
         """Start the role from parts now, instead of from the disk at the first call."""
@@ -257,8 +279,16 @@ class SatelliteExecutor:
         self._shutdown = effect
 
     def _send_call(self, call: effects.SendCall, _: bool) -> None:
-        self._call_tags[call.endpoint] = call.message.tag
+        self._call_tags[call.endpoint], self._idle_task = call.message.tag, None
         self._environment.send_frame(call.endpoint, encode(call.message))
+
+    def _send_hint(self, effect: effects.SendHint, _: bool) -> None:
+        if self.has_idle_time:
+            self._environment.send_frame(effect.endpoint, encode(effect.message))
+
+    def _defer_task(self, effect: effects.RunInBackground, _: bool) -> None:
+        if self.has_idle_time:
+            self._idle_task = self.machine.tag, effect.task
 
     def _save_account(self, effect: effects.SaveAccount, is_admitted: bool) -> bool:
         if is_saved := is_admitted and self._store.save_account(effect.account):
@@ -312,6 +342,8 @@ _get_gauge_fields = attrgetter(*Gauge._fields)
 _EFFECT_HANDLERS: dict[type, Callable[[SatelliteExecutor, Any, bool], Any]] = {
     effects.Send: SatelliteExecutor._send_message,
     effects.SendCall: SatelliteExecutor._send_call,
+    effects.SendHint: SatelliteExecutor._send_hint,
+    effects.RunInBackground: SatelliteExecutor._defer_task,
     effects.SaveAccount: SatelliteExecutor._save_account,
     effects.MeasureLinks: SatelliteExecutor._measure_links,
     effects.StageTiles: SatelliteExecutor._stage_tiles,

@@ -9,7 +9,7 @@ from functools import cached_property
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.protocol.messages import DeliveryFailure, Tag, TileChunk, Timeout
-from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
+from orbital_rebalancer.protocol.satellite.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.arrays import HopKind
 
 

@@ -1,7 +1,7 @@
 """What a satellite holds only in memory between a live disk fault and its next saves.
 
 A stop of the whole job is no event of the mission, so the fault injector keeps this state for the
-process that `resume` starts (journal/bug-resume-after-live-fault.md).
+process that `resume` starts (journal/bugs/resume-after-live-fault.md).
 """
 
 import contextlib

@@ -8,7 +8,7 @@ from orbital_rebalancer.experiments.grid import CellResult
 from orbital_rebalancer.experiments.grid_table import Row
 from orbital_rebalancer.experiments.ranking import rank_accuracies
 from orbital_rebalancer.experiments.statistics import Mean, compute_geometric_mean, compute_mean
-from orbital_rebalancer.runs.best_versions import find_lasting_time, read_test_accuracy
+from orbital_rebalancer.results.best_versions import find_lasting_time, read_test_accuracy
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 

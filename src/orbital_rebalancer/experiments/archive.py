@@ -8,9 +8,9 @@ from pathlib import Path
 
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
-from orbital_rebalancer.runs.output_files import has_user_content
-from orbital_rebalancer.runs.outputs import MANIFEST_FILE
-from orbital_rebalancer.runs.status import get_cell_lock_path
+from orbital_rebalancer.jobs.output_files import has_user_content
+from orbital_rebalancer.jobs.outputs import MANIFEST_FILE
+from orbital_rebalancer.results.status import get_cell_lock_path
 
 RESULTS_FILE = "results.csv"
 RATIOS_FILE = "ratios.csv"

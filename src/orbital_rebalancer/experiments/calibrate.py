@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
-from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
+from orbital_rebalancer.base.processes.parallel import get_core_count, map_in_workers
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.outputs import prepare_output_file, write_json
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
 from orbital_rebalancer.prediction.calibration_fit import fit_calibration
@@ -21,8 +23,6 @@ from orbital_rebalancer.prediction.trials import (
     select_satellites,
 )
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.outputs import prepare_output_file, write_json
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.recipes import list_recipes

@@ -19,14 +19,14 @@ from orbital_rebalancer.experiments.read_files import (
     list_roots,
     record_read_files,
 )
+from orbital_rebalancer.jobs.fingerprint import Fingerprinter
+from orbital_rebalancer.jobs.identity import read_identity
+from orbital_rebalancer.jobs.output_files import write_result
+from orbital_rebalancer.jobs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.best_versions import BEST_VERSIONS_FILE
-from orbital_rebalancer.runs.fingerprint import Fingerprinter
-from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.objective import is_successful
-from orbital_rebalancer.runs.output_files import write_result
-from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
-from orbital_rebalancer.runs.status import get_cell_lock_path, is_cell_resumed
+from orbital_rebalancer.results.best_versions import BEST_VERSIONS_FILE
+from orbital_rebalancer.results.objective import is_successful
+from orbital_rebalancer.results.status import get_cell_lock_path, is_cell_resumed
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -144,8 +144,8 @@ def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:
 
 def _run_and_check(scenario: Scenario, directory: Path, engine: Engine | None) -> dict[str, Any]:
     """The imports are local because only a worker needs the cluster and the checker."""
-    from orbital_rebalancer.runs.check import build_check_report
-    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.jobs.inputs import load_inputs
+    from orbital_rebalancer.results.check import build_check_report
     from orbital_rebalancer.runs.run import choose_engine, run_scenario
 
     variables, roots = dict(os.environ), list_roots(scenario)  # The run may change them.

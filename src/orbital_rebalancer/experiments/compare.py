@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from statistics import fmean
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -39,9 +39,9 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     find_time_to_accuracy,
 )
-from orbital_rebalancer.runs.class_recalls import list_zero_recall_classes
-from orbital_rebalancer.runs.output_files import write_output
-from orbital_rebalancer.runs.outputs import FORMAT_VERSION, format_json
+from orbital_rebalancer.jobs.output_files import write_output
+from orbital_rebalancer.jobs.outputs import FORMAT_VERSION, format_json
+from orbital_rebalancer.results.class_recalls import list_zero_recall_classes
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table
@@ -58,28 +58,31 @@ RATIO_BOUNDS = {
 """By whether the policy, and whether the reference, missed the accuracy on any paired seed."""
 
 
-def run_comparison(
-    scenario: Scenario,
-    names: Sequence[str],
-    seeds: str | Iterable[int],
-    accuracies: Iterable[float] = (),
-    vary_start_time: bool = True,
-    options: GridOptions | None = None,
-    algorithms: Sequence[str] = (),
-    times_s: Iterable[float] = (),
-) -> dict[str, Any]:
-    """Run each policy or variant in names on each seed. The first name is the reference.
+class ComparisonDesign(NamedTuple):
+    """Each policy or variant in names runs on each seed. The first name is the reference."""
 
-    With algorithms, each name runs with each of them, as NAME+ALGORITHM. Without names, they run
-    with the scenario's own policy.
+    names: Sequence[str]
+    algorithms: Sequence[str]
+    """Each name runs with each of them, as NAME+ALGORITHM. Without names, the scenario's policy."""
+    seeds: str | Iterable[int]
+    vary_start_time: bool
+    accuracies: Iterable[float]
+    """Times to those below the target are read from the same runs.
 
-    Times to accuracies below the target are read from the same runs. A higher accuracy gets runs
-    of its own, because the target changes what the planner does. With times_s, or if the jobs have
-    a fixed duration, their accuracies are compared instead of their times.
+    A higher accuracy gets runs of its own, because the target changes what the planner does.
     """
-    settings, times_s = fix_durations(_list_settings(scenario, names, algorithms), times_s)
+    times_s: Iterable[float]
+    """With these, or if the jobs have a fixed duration, accuracies are compared, not times."""
+
+
+def run_comparison(
+    scenario: Scenario, design: ComparisonDesign, options: GridOptions
+) -> dict[str, Any]:
+    """Run the cells of design, write their tables, and return the content of COMPARISON_FILE."""
+    settings = _list_settings(scenario, design.names, design.algorithms)
+    settings, times_s = fix_durations(settings, design.times_s)
     names = list(settings)
-    seed_values, other_accuracies = parse_seeds(seeds), sorted(set(accuracies))
+    seed_values, other_accuracies = parse_seeds(design.seeds), sorted(set(design.accuracies))
     if not all(0 < accuracy <= 1 for accuracy in other_accuracies):
         raise InputError(f"accuracies {other_accuracies}: expected numbers > 0 and <= 1.")
     if times_s and other_accuracies:
@@ -94,13 +97,11 @@ def run_comparison(
             cells += [
                 Cell(
                     {"policy": name, **target_label, "seed": seed},
-                    apply_seed(targeted, seed, vary_start_time),
+                    apply_seed(targeted, seed, design.vary_start_time),
                 )
                 for seed in seed_values
             ]
-    directory, results = run_grid(
-        "comparison", scenario, cells, options or GridOptions(), TABLE_NAMES
-    )
+    directory, results = run_grid("comparison", scenario, cells, options, TABLE_NAMES)
     rows = [build_result_row(result) for result in results]
     ratios, accuracy_rows, conclusions = [], [], []
     for time_s in times_s:
@@ -228,10 +229,10 @@ def _apply_name(scenario: Scenario, name: str) -> Scenario:
     try:
         return apply_overrides(scenario, scenario.variants.get(name, {key: name}))
     except InputError as error:
-        variants = (
-            f" The variants are: {', '.join(scenario.variants)}." if scenario.variants else ""
-        )
-        raise InputError(f"{name!r}: {error}{variants}") from error
+        message = f"{name!r}: {error}"
+        if scenario.variants and name not in scenario.variants and not _is_algorithm_name(name):
+            message += f" The variants are: {', '.join(scenario.variants)}."
+        raise InputError(message) from error
 
 
 def _get_lowest_target(results: Sequence[CellResult], name: str) -> float:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.processes.parallel import get_core_count
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.experiments.archive import RESULTS_FILE, archive_results, lock_grid
 from orbital_rebalancer.experiments.grid import Cell, CellResult, GridOptions, prepare_grid
@@ -20,7 +20,7 @@ from orbital_rebalancer.experiments.grid_table import (
 from orbital_rebalancer.experiments.preflight import Report, print_notices, require_usable_cells
 from orbital_rebalancer.experiments.sweep import build_cells
 from orbital_rebalancer.experiments.worker import execute_task
-from orbital_rebalancer.runs.outputs import (
+from orbital_rebalancer.jobs.outputs import (
     FORECAST_KIND,
     FORMAT_VERSION,
     MANIFEST_FILE,

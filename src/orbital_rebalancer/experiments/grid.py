@@ -37,9 +37,8 @@ from orbital_rebalancer.experiments.worker import (
     Worker,
     WorkerError,
 )
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import Fingerprinter
-from orbital_rebalancer.runs.outputs import (
+from orbital_rebalancer.jobs.fingerprint import Fingerprinter
+from orbital_rebalancer.jobs.outputs import (
     DEFAULT_OUTPUT_ROOT,
     ERROR_FILE,
     FORMAT_VERSION,
@@ -50,8 +49,9 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_directory,
     write_json,
 )
-from orbital_rebalancer.runs.status import is_cell_resumed
-from orbital_rebalancer.runs.unused_keys import require_used_keys
+from orbital_rebalancer.jobs.unused_keys import require_used_keys
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.results.status import is_cell_resumed
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 

@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.experiments.grid import CellResult
-from orbital_rebalancer.runs.class_recalls import (
+from orbital_rebalancer.jobs.output_files import write_output
+from orbital_rebalancer.results.class_recalls import (
     list_grid_recall_warnings,
     list_zero_recall_classes,
 )
-from orbital_rebalancer.runs.output_files import write_output
 from orbital_rebalancer.scenario.reference import format_value
 from orbital_rebalancer.scenario.tables import write_table
 

@@ -8,11 +8,11 @@ from typing import Any
 
 from orbital_rebalancer.base.engines import Engine
 from orbital_rebalancer.base.errors import InputError, ResourceError
-from orbital_rebalancer.base.parallel import get_core_count
-from orbital_rebalancer.base.system_limits import list_process_limits
+from orbital_rebalancer.base.processes.parallel import get_core_count
+from orbital_rebalancer.base.processes.system_limits import list_process_limits
 from orbital_rebalancer.experiments.worker import execute_task
-from orbital_rebalancer.runs.resources import Resources, measure_available_resources
-from orbital_rebalancer.runtime.process_limits import count_processes
+from orbital_rebalancer.jobs.preview.resources import Resources, measure_available_resources
+from orbital_rebalancer.runtime.processes.process_limits import count_processes
 from orbital_rebalancer.scenario.schema import Scenario
 
 USABLE_RESOURCE_SHARE = 0.8

@@ -1,7 +1,10 @@
 """Names the winner of a comparison, or says that it is a tie or undecided."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from orbital_rebalancer.experiments.grid_table import Row, format_axis_value
 from orbital_rebalancer.experiments.statistics import (
@@ -9,12 +12,14 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     compute_mean,
 )
-from orbital_rebalancer.runs.objective import has_fixed_duration
+from orbital_rebalancer.results.objective import has_fixed_duration
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 COUNTED_STATUSES = ("reached", "missed", "infeasible")
 CONTENDER_AXES = ("planner.policy", "training.algorithm", "training.aggregator")
 """Keys that choose between methods. The other keys describe the mission."""
+TIME_RESOLUTION = 1e-5
+"""Times whose ratio is this close to 1 are equal. It is the last decimal that a ranking prints."""
 
 
 class Measurement(NamedTuple):
@@ -131,6 +136,10 @@ def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
 
 def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
     best, *others = sorted(times_s, key=lambda name: compute_geometric_mean(times_s[name])[:1])
+    times_s = {
+        name: times_s[best] if np.allclose(values, times_s[best], TIME_RESOLUTION, 0) else values
+        for name, values in times_s.items()
+    }
     ratios = {
         name: compute_geometric_mean(
             [time_s / best_s for time_s, best_s in zip(times_s[name], times_s[best], strict=True)]
@@ -142,10 +151,10 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
         for name, ratio in ratios.items()
         if times_s[name] == times_s[best] or (ratio.low is not None and ratio.low <= 1)
     ]
-    rival = (tied or others)[0]
-    ratio = ratios[rival]
+    runner_up = (tied or others)[0]
+    ratio = ratios[runner_up]
     digit_count = 5 if 1 < (ratio.value or 1) < 1.005 else 2  # A difference must not print as 1.00.
-    text = f"{rival} took {ratio.value:.{digit_count}f} times as long as {best}"
+    text = f"{runner_up} took {ratio.value:.{digit_count}f} times as long as {best}"
     interval = None
     if ratio.low is not None:
         interval = f"{ratio.low:.{digit_count}f} to {ratio.high:.{digit_count}f}"
@@ -171,16 +180,20 @@ def rank_accuracies(accuracies: Mapping[str, Mapping[int, float]]) -> Ranking:
         for name, gap in gaps.items()
         if values[name] == values[best] or (gap.low is not None and gap.low <= 0)
     ]
-    gap = gaps[rival := (tied or others)[0]]
-    text = f"The test accuracy of {rival} is {gap.value:.2f} points below that of {best}"
+    gap = gaps[runner_up := (tied or others)[0]]
+    text = f"The test accuracy of {runner_up} is {gap.value:.2f} points below that of {best}"
     interval = None if gap.low is None else f"{gap.low:.2f} to {gap.high:.2f}"
+    if not tied and gap.low is not None and math.isclose(gap.low, gap.value or 0):
+        # Accuracies are multiples of one test image, so equal differences can be chance.
+        text += " on every seed. Equal differences give no confidence interval."
+        return Ranking([best], f"{best} wins on these seeds.", text)
     return _build_ranking(values, best, tied, text, interval)
 
 
 def _build_ranking(
     values: Mapping[str, list[float]], best: str, tied: list[str], text: str, interval: str | None
 ) -> Ranking:
-    """text compares best with its closest rival, and interval belongs to its figure."""
+    """text compares best with the runner-up, and interval belongs to its figure."""
     if interval is None:
         text += ". One seed gives no confidence interval, and others may change the order."
         headline = f"{best} wins on this seed."

@@ -16,13 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.datasets.cache import get_cache_directory
-from orbital_rebalancer.jobs.libraries import PACKAGE_DIRECTORY, is_installed
-from orbital_rebalancer.jobs.user_code import (
+from orbital_rebalancer.jobs.fingerprint import hash_file, hash_value
+from orbital_rebalancer.jobs.snapshot.libraries import PACKAGE_DIRECTORY, is_installed
+from orbital_rebalancer.jobs.snapshot.user_code import (
     find_user_code,
     list_installed_package_prefixes,
 )
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.runs.fingerprint import hash_file, hash_value
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, make_path_absolute
 

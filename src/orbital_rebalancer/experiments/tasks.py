@@ -18,18 +18,22 @@ from orbital_rebalancer.base.errors import (
     UserCodeError,
     translate_file_errors,
 )
-from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker, map_in_workers
+from orbital_rebalancer.base.processes.parallel import (
+    WorkerExitError,
+    call_in_worker,
+    map_in_workers,
+)
 from orbital_rebalancer.compat.conversion.resume import convert_and_resume
 from orbital_rebalancer.experiments.cells import execute_cell
 from orbital_rebalancer.experiments.preflight import Report
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
-from orbital_rebalancer.runs.check import build_check_report
-from orbital_rebalancer.runs.inputs import Inputs, load_inputs
-from orbital_rebalancer.runs.outputs import format_json, write_json
-from orbital_rebalancer.runs.plan import build_plan_report, load_policy_forecast
-from orbital_rebalancer.runs.resources import prepare_run
+from orbital_rebalancer.jobs.inputs import Inputs, load_inputs
+from orbital_rebalancer.jobs.outputs import format_json, write_json
+from orbital_rebalancer.jobs.preview.plan import build_plan_report, load_policy_forecast
+from orbital_rebalancer.jobs.preview.resources import prepare_run
+from orbital_rebalancer.jobs.preview.validate import validate_inputs
+from orbital_rebalancer.results.check import build_check_report
 from orbital_rebalancer.runs.run import choose_engine, run_scenario
-from orbital_rebalancer.runs.validate import validate_inputs
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_scenario
 

@@ -16,11 +16,11 @@ from typing import Any, Literal, Self
 
 import msgspec
 
-from orbital_rebalancer.base.child_process import start_child
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, ResourceError
+from orbital_rebalancer.base.processes.child_process import start_child
 from orbital_rebalancer.experiments.cells import DisturbedRunError
+from orbital_rebalancer.jobs.outputs import parse_json
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.runs.outputs import parse_json
 from orbital_rebalancer.scenario.imports import list_search_directories
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS

@@ -1,4 +1,1 @@
-"""The snapshot of a job: its parsed inputs, its weights and the user's code, stored once.
-
-Invariant: after the first start, no process of a run parses an original input or module.
-"""
+"""A job before it runs: its inputs, identity, snapshot and estimates."""

@@ -5,14 +5,15 @@ decides on the tiles that it expects from both, and schedules only tiles that we
 """
 
 import math
-from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.datasets.capture import ImagingPlan, divide_by_shares
-from orbital_rebalancer.planning.leadership import build_idle_schedule
+from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
+from orbital_rebalancer.planning.forecast.snapshots import build_initial_snapshot, delay_snapshot
+from orbital_rebalancer.planning.leadership.lease_planner import build_idle_schedule
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
@@ -21,13 +22,9 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     choose_wait,
     require_ground_contacts,
 )
-from orbital_rebalancer.planning.snapshots import build_initial_snapshot, delay_snapshot
 from orbital_rebalancer.planning.spending import require_budget
 from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-
-if TYPE_CHECKING:
-    from orbital_rebalancer.planning.planner import Planner
 
 START_COUNT_PER_CLASS = 10
 MAX_START_SHARE = 0.25
@@ -53,7 +50,7 @@ def estimate_mixes(label_counts: IntArray) -> FloatArray:
     return np.asarray(label_counts + fleet_counts / fleet_counts.sum())
 
 
-def expect_captures(planner: "Planner", snapshot: PlannerInput, time_s: float) -> PlannerInput:
+def expect_captures(planner: EpochScheduler, snapshot: PlannerInput, time_s: float) -> PlannerInput:
     """Return snapshot as if each satellite had reported its captures up to time_s."""
     imaging, known = planner.profile.imaging, snapshot.captures
     if imaging is None or known is None:
@@ -72,7 +69,7 @@ def expect_captures(planner: "Planner", snapshot: PlannerInput, time_s: float) -
     )
 
 
-def build_expected_start(planner: "Planner", imaging: ImagingPlan) -> PlannerInput:
+def build_expected_start(planner: EpochScheduler, imaging: ImagingPlan) -> PlannerInput:
     """Return the state from which a forecast starts. It assumes that all classes are as common."""
     world, counts = planner.world, np.zeros_like(planner.initial_counts)
     snapshot = build_initial_snapshot(world, counts)
@@ -82,7 +79,9 @@ def build_expected_start(planner: "Planner", imaging: ImagingPlan) -> PlannerInp
     return expect_captures(planner, delay_snapshot(snapshot, world, min(time_s, end_s)), time_s)
 
 
-def has_unreported_captures(planner: "Planner", snapshot: PlannerInput, nodes: IntArray) -> bool:
+def has_unreported_captures(
+    planner: EpochScheduler, snapshot: PlannerInput, nodes: IntArray
+) -> bool:
     imaging, known = planner.profile.imaging, snapshot.captures
     if imaging is None or known is None:
         return False
@@ -90,7 +89,7 @@ def has_unreported_captures(planner: "Planner", snapshot: PlannerInput, nodes: I
 
 
 def schedule_poll(
-    planner: "Planner", imaging: ImagingPlan, snapshot: PlannerInput
+    planner: EpochScheduler, imaging: ImagingPlan, snapshot: PlannerInput
 ) -> Schedule | None:
     """Return an epoch that only collects reports, or None if training can begin or never will."""
     known, world, training = snapshot.captures, planner.world, planner.scenario.training

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.capture import ImagingPlan
-from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
 from orbital_rebalancer.planning.capture import (
     build_expected_start,
     expect_captures,
@@ -20,8 +19,13 @@ from orbital_rebalancer.planning.capture import (
     has_unreported_captures,
     schedule_poll,
 )
-from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
-from orbital_rebalancer.planning.leadership import (
+from orbital_rebalancer.planning.forecast.snapshots import (
+    apply_transfers,
+    build_initial_snapshot,
+    delay_snapshot,
+)
+from orbital_rebalancer.planning.leadership.bundle_routing import find_ground_end_s
+from orbital_rebalancer.planning.leadership.lease_planner import (
     build_idle_schedule,
     build_lease_schedule,
     needs_restoration,
@@ -30,17 +34,18 @@ from orbital_rebalancer.planning.planner_state import PlannerState, decode_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
-from orbital_rebalancer.planning.review import review_decision
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
+    RoundModel,
     TransferReservation,
     draft_control_epoch,
     draft_round,
 )
+from orbital_rebalancer.planning.scheduling.idle_probes import only_polls_silent, split_idle_epoch
 from orbital_rebalancer.planning.scheduling.probe_epoch import (
     draft_probe_epoch,
     draft_survey_epoch,
@@ -60,21 +65,19 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_ground_capacity,
     require_training_speed,
 )
-from orbital_rebalancer.planning.snapshots import (
-    apply_transfers,
-    build_initial_snapshot,
-    delay_snapshot,
-)
+from orbital_rebalancer.planning.search.cost_model import count_distinct_tiles, select_trainers
+from orbital_rebalancer.planning.search.review import review_decision
+from orbital_rebalancer.planning.search.stragglers import find_omitted_classes
+from orbital_rebalancer.planning.search.strategy import Strategy
 from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
 from orbital_rebalancer.planning.stage_choice import record_stage_rounds, select_stage
-from orbital_rebalancer.planning.stragglers import find_omitted_classes
-from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
 from orbital_rebalancer.prediction.progress import MAX_MISSED_PROGRESS
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -82,8 +85,8 @@ from orbital_rebalancer.training.deep_recipes import adapt_to_incomplete_move
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
-MIN_STOCK_CLASS_SHARE = 0.65
-"""While the leader collects a stock, a round needs this share of the classes."""
+MIN_CARRIED_CLASS_SHARE = 0.65
+"""While the leader collects carried tiles, a round needs this share of the classes."""
 
 MAX_REACHABLE_ROUND_COUNT = 1e6
 """A prediction of more rounds means that the tiles do not support the target."""
@@ -104,6 +107,16 @@ def _exclude_unconfirmed(snapshot: PlannerInput, draft: RoundDraft, min_share: f
     eligible[list(snapshot.unconfirmed)] = False
     trainer_count = np.count_nonzero(draft.sample_totals[eligible])
     return eligible if trainer_count >= max(min_share * eligible.sum(), 1) else draft.eligible
+
+
+def _relies_on_silent(snapshot: PlannerInput, draft: RoundDraft) -> bool:
+    """Return whether a leader in orbit, which cannot end an epoch early, should avoid a long draft.
+
+    That is so if unconfirmed trainers draw most of its samples.
+    """
+    totals = draft.sample_totals
+    is_mostly_silent = 2 * totals[list(snapshot.unconfirmed)].sum() > totals.sum()
+    return snapshot.leader is not None and bool(is_mostly_silent)
 
 
 def _is_at_class_limit(snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
@@ -274,42 +287,118 @@ class Planner:
         return draft, not planner._should_skip_round(snapshot, busy, draft, plan)
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
+        """Return an idle epoch, a lease, a probe epoch, or an epoch with a round or transfers."""
         require_feasibility(self.world, snapshot)
-        start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
-        ready_s = strategy.compute_ready_time(snapshot, state)
+        state = self.restore_state(snapshot)
+        ready_s = self.strategy.compute_ready_time(snapshot, state)
         end_s = min(self.world.contacts.end_s, self._training.horizon_s + MIN_WAIT_S)
-        option = strategy.get_current_option(state)
-        if start_s < end_s <= ready_s:
-            if snapshot.round_count == 0 and not state.decision.action.is_in_orbit:
-                require_ground_capacity(self.scenario, self.world, option.demand.cost)
+        is_in_orbit = state.decision.action.is_in_orbit
+        if snapshot.time_s < end_s <= ready_s:
+            if snapshot.round_count == 0 and not is_in_orbit:
+                self._require_ground_capacity(state)
             snapshot = replace(snapshot, planner_state=state.to_bytes())
-            return build_idle_schedule(snapshot, end_s - start_s)
-        needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
-        needs_ground |= (awaits_release := self._awaits_release(snapshot, state))
-        if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
-            needs_ground = True  # only a probe can show that a suspect could take the lease
-        if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
-            snapshot = replace(snapshot, planner_state=state.to_bytes())
-            lease = build_lease_schedule(snapshot, state.path, strategy.charge_search(state, False))
-            if snapshot.missing_counts.any() and lease.successor is not None:
-                return RestorationPlanner(self.scenario, self.world, None).add_to_lease(
-                    snapshot, lease
-                )
-            return lease
+            return build_idle_schedule(snapshot, end_s - snapshot.time_s)
+        if snapshot.leader is None and is_in_orbit and not self._needs_ground(snapshot, state):
+            return self._schedule_lease(snapshot, state)
         if snapshot.leader is None and snapshot.round_count == 0:
-            require_ground_capacity(self.scenario, self.world, option.demand.cost)
+            self._require_ground_capacity(state)
+        return self._schedule_work(snapshot, state, ready_s)
+
+    def _require_ground_capacity(self, state: PlannerState) -> None:
+        cost = self.strategy.get_current_option(state).demand.cost
+        require_ground_capacity(self.scenario, self.world, cost)
+
+    def _needs_ground(self, snapshot: PlannerInput, state: PlannerState) -> bool:
+        """Return whether the ground must lead next, even if the decision is to lead from orbit."""
+        if state.decision.ends_lease or needs_restoration(self.scenario, snapshot):
+            return True
+        if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
+            return True  # only a probe can show that a suspect could take the lease
+        return self._awaits_release(snapshot, state)
+
+    def _request_tiles(self, snapshot: PlannerInput, state: PlannerState) -> bool:
+        """Return whether the leader gives its lease back, so that the next one restores tiles.
+
+        Only a job with a fixed duration does so. The others restore them after their target.
+        """
+        if snapshot.leader is None or not self._training.has_fixed_duration:
+            return False
+        if not (count := int(snapshot.missing_counts.sum())):
+            state.requested_tile_count = UNSET
+        elif count != state.requested_tile_count and RestorationPlanner(
+            self.scenario, self.world, None
+        ).can_restore_between_leases(snapshot):
+            state.requested_tile_count = count
+            return True
+        return False
+
+    def _schedule_lease(self, snapshot: PlannerInput, state: PlannerState) -> Schedule:
+        snapshot = replace(snapshot, planner_state=state.to_bytes())
+        search_s = self.strategy.charge_search(state, False)
+        lease = build_lease_schedule(snapshot, state.path, search_s)
+        if snapshot.missing_counts.any() and lease.successor is not None:
+            return RestorationPlanner(self.scenario, self.world, None).add_to_lease(snapshot, lease)
+        return lease
+
+    def _schedule_work(
+        self, snapshot: PlannerInput, state: PlannerState, ready_s: float
+    ) -> Schedule:
+        """Return an epoch of probes, or of a round and transfers, which begin at ready_s."""
+        start_s, recipe = snapshot.time_s, self.strategy.get_current_option(state).recipe
+        needs_ground = self._needs_ground(snapshot, state) or self._request_tiles(snapshot, state)
+        awaits_release = self._awaits_release(snapshot, state)
         if ready_s > start_s:
             snapshot = delay_snapshot(snapshot, self.world, ready_s - start_s)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
-        draft, plan_age_s = draft.add_probes(self.world, snapshot), 0.0
+        draft = draft.add_probes(self.world, snapshot)
         if probes := self._schedule_probes(snapshot, state, draft):
             return replace(probes, start_s=start_s)
         if len(draft.training):
             state.record_round(draft, snapshot, self._training)
-            record_stage_rounds(snapshot, state, draft, strategy.list_stage_costs(state))
+            costs = self.strategy.list_stage_costs(state)
+            record_stage_rounds(self.world, snapshot, state, draft, costs)
+        schedule, draft = self._add_transfers(snapshot, state, draft, plan, awaits_release)
+        if not awaits_release and only_polls_silent(snapshot, schedule):
+            has_probed, budget = state.poll_end_s == start_s, self._get_round_budget(state)
+            part = split_idle_epoch(self.world, budget, snapshot, draft, has_probed)
+            if part is not draft and len(part.hops):
+                state.poll_end_s = part.forest.deadline_s
+                return replace(self._build_probe_schedule(snapshot, state, part), start_s=start_s)
+            draft = part._replace(standbys=self._keep_standbys(snapshot, part))
+            schedule = replace(schedule, hops=draft.hops, deadline_s=draft.forest.deadline_s)
+        schedule = self._add_samples(snapshot, schedule, draft, recipe)
+        successor = self._choose_successor(snapshot, state, schedule, draft, needs_ground)
+        if len(draft.training):
+            deadline_s = schedule.deadline_s if successor is None else math.inf
+            state.pace = state.pace.expect_round(start_s, deadline_s)
+        paused_s, planned_s = draft.paused_satellite_s, schedule.deadline_s - ready_s
+        if ready_s > start_s and planned_s > 0 and not len(draft.training):
+            paused_s *= 1 + (ready_s - start_s) / planned_s  # also during the search
+        return replace(
+            schedule,
+            start_s=start_s,
+            stripe_bounds=draft.forest.broadcast.stripe_bounds,
+            paused_satellite_s=paused_s,
+            planner_state=state.to_bytes(),
+            leader=snapshot.leader,
+            step_s=draft.step_s,
+            standbys=draft.standbys if successor is None else (),
+            successor=successor,
+            strategy_search_s=state.decision.search_s,
+            path_search_s=None if successor is None or needs_ground else state.path.search_s,
+        )
 
+    def _add_transfers(
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        draft: RoundDraft,
+        plan: FlowPlan,
+        awaits_release: bool,
+    ) -> tuple[Schedule, RoundDraft]:
+        """Pack plan beside draft and its repair window, and advance the flows in state."""
         if window_s := size_repair_window(self._training, self.world, snapshot, draft):
             # Tiles end with the reports, and leave the links to the repair.
             packed = self.redistributor.pack(
@@ -318,6 +407,7 @@ class Planner:
             draft = shift_deadline(draft, window_s)
         else:
             packed = self.redistributor.pack(plan, snapshot, state, draft)
+        plan_age_s = 0.0
         if flows := state.adopted_flows:
             plan_age_s = float((packed.hops["start_s"] - flows.snapshot_s).max(initial=0))
             flows = replace(flows, payload=packed.remaining.to_bytes())
@@ -335,54 +425,48 @@ class Planner:
                 draft = draft._replace(hops=draft.hops[:0])  # No probe or receipt needs a plan.
         elif not state.is_training and len(packed.transfers):
             state.busy_until_s = draft.forest.deadline_s
-
         schedule = draft.build_schedule(snapshot, packed)
+        reason = flows.reason if flows and len(schedule.transfers) else None
+        return replace(schedule, plan_age_s=plan_age_s, move_reason=reason), draft
+
+    def _add_samples(
+        self, snapshot: PlannerInput, schedule: Schedule, draft: RoundDraft, recipe: Recipe
+    ) -> Schedule:
+        """Divide the samples of draft among the classes, and adapt recipe to them."""
+        training, held_counts = self._training, snapshot.held_counts
         rng = np.random.default_rng([self.scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
-        sample_counts = compute_sample_counts(
-            snapshot.held_counts,
-            draft.sample_totals,
-            self._training.get_sampler(option.recipe.algorithm),
-            rng,
+        sampler = training.get_sampler(recipe.algorithm)
+        sample_counts = compute_sample_counts(held_counts, draft.sample_totals, sampler, rng)
+        recipe = adapt_to_reuse(recipe, training, sample_counts, held_counts, snapshot.round_count)
+        recipe = adapt_to_incomplete_move(recipe, self.scenario, self.profile.layout, held_counts)
+        return replace(
+            schedule,
+            sample_counts=sample_counts,
+            eligible=_exclude_unconfirmed(snapshot, draft, training.min_contributor_share),
+            recipe=recipe if len(draft.training) else None,
         )
-        successor = strategy.leaders.choose_successor(
+
+    def _choose_successor(
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        schedule: Schedule,
+        draft: RoundDraft,
+        needs_ground: bool,
+    ) -> int | None:
+        """Return the next epoch's leader if it changes, and route the carried tiles towards it."""
+        successor = self.strategy.leaders.choose_successor(
             snapshot, state.path, draft.forest.deadline_s, state.round_s
         )
-        if snapshot.leader is not None and needs_ground:
-            successor = self.world.satellite_count
-        elif snapshot.leader is not None and state.path.stock_count and not state.pending_flows:
+        if snapshot.leader is None:
+            return successor
+        if needs_ground:
+            return self.world.satellite_count
+        if state.path.carried_tile_count and not state.pending_flows:
             leader = snapshot.leader if successor is None else successor
             later = replace(apply_transfers(snapshot, schedule.transfers), leader=leader)
             state.pending_flows = self.redistributor.solve_supply(later, state, draft)
-        if len(draft.training):
-            deadline_s = schedule.deadline_s if successor is None else math.inf
-            state.pace = state.pace.expect_round(start_s, deadline_s)
-        recipe = adapt_to_reuse(
-            option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
-        )
-        recipe = adapt_to_incomplete_move(
-            recipe, self.scenario, self.profile.layout, snapshot.held_counts
-        )
-        paused_s, planned_s = draft.paused_satellite_s, schedule.deadline_s - ready_s
-        if ready_s > start_s and planned_s > 0 and not len(draft.training):
-            paused_s *= 1 + (ready_s - start_s) / planned_s  # also during the search
-        return replace(
-            schedule,
-            start_s=start_s,
-            sample_counts=sample_counts,
-            eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
-            recipe=recipe if len(draft.training) else None,
-            stripe_bounds=draft.forest.broadcast.stripe_bounds,
-            paused_satellite_s=paused_s,
-            plan_age_s=plan_age_s,
-            planner_state=state.to_bytes(),
-            move_reason=flows.reason if flows and len(schedule.transfers) else None,
-            leader=snapshot.leader,
-            step_s=draft.step_s,
-            standbys=draft.standbys if successor is None else (),
-            successor=successor,
-            strategy_search_s=state.decision.search_s,
-            path_search_s=None if successor is None or needs_ground else state.path.search_s,
-        )
+        return successor
 
     def _schedule_probes(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
@@ -403,20 +487,28 @@ class Planner:
             if probes is None:
                 return None
             state.probe_bounds_s = time_s, probes.forest.deadline_s
-        # A dismissed standby would need the server's whole state again in the next round.
-        standbys, deadline_s = snapshot.standbys, probes.forest.deadline_s
-        if standbys:
-            kept = choose_standbys(
-                self.world, snapshot, deadline_s, ~snapshot.silent, may_recruit=False
-            )
-            standbys = tuple(node for node in standbys if node in kept)
+        return self._build_probe_schedule(snapshot, state, probes)
+
+    def _build_probe_schedule(
+        self, snapshot: PlannerInput, state: PlannerState, probes: RoundDraft
+    ) -> Schedule:
         return replace(
             probes.build_schedule(snapshot, PackedTransfers(FlowPlan())),
             planner_state=state.to_bytes(),
             leader=snapshot.leader,
-            standbys=standbys,
+            standbys=self._keep_standbys(snapshot, probes),
             strategy_search_s=state.decision.search_s,
         )
+
+    def _keep_standbys(self, snapshot: PlannerInput, draft: RoundDraft) -> tuple[int, ...]:
+        """A dismissed standby would need the server's whole state again in the next round."""
+        if not snapshot.standbys:
+            return ()
+        deadline_s = draft.forest.deadline_s
+        kept = choose_standbys(
+            self.world, snapshot, deadline_s, ~snapshot.silent, may_recruit=False
+        )
+        return tuple(node for node in snapshot.standbys if node in kept)
 
     def _awaits_release(self, snapshot: PlannerInput, state: PlannerState) -> bool:
         """Return whether retained copies fill the storage that full-first needs.
@@ -494,7 +586,7 @@ class Planner:
         counts, budget = reservation.transfer_counts, self._get_round_budget(state)
         return draft_control_epoch(self.world, budget, snapshot, wait_s, counts), plan
 
-    def _get_round_budget(self, state: PlannerState) -> EnergyBudget:
+    def _get_round_budget(self, state: PlannerState) -> BatteryAllocation:
         action, budget = state.decision.action, self.budget
         return budget.get_direct_budget(action.is_in_orbit) if action.is_direct else budget
 
@@ -514,9 +606,9 @@ class Planner:
             return False
         after = replace(state, predicted_rounds=draft.predicted_rounds)
         is_sampled = (draft.sample_totals @ snapshot.held_counts)[snapshot.held_counts.any(0)] > 0
-        if snapshot.leader is None or not state.path.stock_count or state.overrun > 1:
+        if snapshot.leader is None or not state.path.carried_tile_count or state.overrun > 1:
             after.record_round(draft, snapshot, self._training)
-        elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
+        elif is_sampled.mean() < MIN_CARRIED_CLASS_SHARE:
             return True
         elif self._training.has_recall_target and _is_at_class_limit(snapshot, state, draft):
             return True  # Further rounds would use up the cheap stages, and suppress that class.
@@ -560,17 +652,16 @@ class Planner:
         state.delayed_since_s = since_s
         # If a link is still down, the satellites behind it become suspects.
         without_failures = replace(snapshot, failed_links=())
-        if snapshot.failed_links and (retry := draft_from(without_failures))[1] < limit_s:
-            return retry[0]
-        if draft is None:
+        if snapshot.failed_links:
+            retry, retry_s = draft_from(without_failures)
+            is_short = retry_s <= TUNING.link_retry_ratio * usual_s
+            is_risky = snapshot.loss_share or (retry and _relies_on_silent(snapshot, retry))
+            if retry_s < limit_s and (is_short or not is_risky):
+                return retry
+        if draft is None or _relies_on_silent(snapshot, draft):
             return None
-        # A leader in orbit cannot end an epoch early, so it stakes no long one on silent trainers.
-        totals = draft.sample_totals
-        if (
-            snapshot.leader is not None
-            and 2 * totals[list(snapshot.unconfirmed)].sum() > totals.sum()
-        ):
-            return None
+        if snapshot.loss_share and snapshot.time_s - since_s < TUNING.link_retry_ratio * duration_s:
+            return None  # While short rounds keep losing updates, a long one would hardly survive.
         # The failures may end at any time. Short epochs watch for that for a part of the round.
         if snapshot.time_s - since_s >= limit_s or not (
             snapshot.slow_rates or snapshot.silent.any()
@@ -602,6 +693,7 @@ class Planner:
         budget = self._get_round_budget(state)
         is_limited = training.energy_budget_wh or (action.is_in_orbit and budget is not self.budget)
         is_limited = is_limited and training.min_participation == "auto"
+        scenario = replace(self.scenario, training=training)
         directness = (True, False) if action.is_direct and is_limited else (False,)
         for is_direct, share in product(directness, sorted({action.trainer_share, 1.0})):
             held_counts = (
@@ -611,21 +703,18 @@ class Planner:
                 held_counts, self.initial_counts, state.decision.turnover
             )
             progress = None
-            if snapshot.leader is not None and state.path.stock_count:
-                # A member's few tiles are a changing part of the leader's stock.
+            if snapshot.leader is not None and state.path.carried_tile_count:
+                # A member's few tiles are a changing part of the carried tiles.
                 distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
-                if (
-                    not training.has_fixed_duration
-                ):  # Its model soon learns what the stock supports.
+                # Its model soon learns what the carried tiles support.
+                if not training.has_fixed_duration:
                     progress = state.progress.progress  # The job will not end on these tiles.
             predictor = bind_regions(
                 option.predictor, snapshot.held_counts, state.decision.turnover
             )
+            predictor = bind_held_counts(predictor, distinct_counts, state.overrun, progress)
             if draft := draft_round(
-                replace(self.scenario, training=training),
-                self.world,
-                bind_held_counts(predictor, distinct_counts, state.overrun, progress),
-                budget,
+                RoundModel(scenario, self.world, predictor, budget),
                 replace(snapshot, held_counts=held_counts),
                 demand._replace(is_direct=is_direct),
                 round_s if training.min_participation == "auto" else state.round_s,

@@ -3,10 +3,10 @@
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.planning.actions import Decision
-from orbital_rebalancer.planning.leader_path import LeaderPath
-from orbital_rebalancer.planning.pace import Pace
+from orbital_rebalancer.planning.leadership.leader_path import LeaderPath
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
+from orbital_rebalancer.planning.search.actions import Decision
+from orbital_rebalancer.planning.search.pace import Pace
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.prediction.progress import (
@@ -24,6 +24,8 @@ from orbital_rebalancer.training.stage_release import StageProgress
 MIN_REMAINING_SHARE = 0.1
 """A job that has not ended is assumed to need at least this share of its progress again."""
 MAX_REVIEWED_S = 6000.0
+MAX_LOSS_SHARE = 0.9
+"""An amendment may have saved a round whose first attempt has lost every update."""
 
 
 class SolvedFlows(msgspec.Struct, frozen=True):
@@ -60,8 +62,12 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Since when failures have made every possible round much longer than usual."""
     probe_bounds_s: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
     """Start and deadline of the last probe epoch."""
+    poll_end_s: float | msgspec.UnsetType = msgspec.UNSET
+    """The deadline of the last brief probe of split_idle_epoch."""
     surveyed_count: int | msgspec.UnsetType = msgspec.UNSET
     """After a survey, how many satellites were unconfirmed before it. The next needs fewer."""
+    requested_tile_count: int | msgspec.UnsetType = msgspec.UNSET
+    """The missing tiles when a leader last returned its lease for them. It does so only once."""
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""
@@ -145,6 +151,11 @@ def restore_state(
     state = decode_state(snapshot)
     has_committed = snapshot.round_count > state.progress.round_count
     state.pace = state.pace.record_commit(snapshot.time_s, has_committed)
+    if state.stage_progress.round_count > snapshot.round_count:  # the planned round has failed
+        state.stage_progress = state.stage_progress.discount_last_round(1.0)
+    elif has_committed:
+        loss_share = min(snapshot.last_loss_share, MAX_LOSS_SHARE)
+        state.stage_progress = state.stage_progress.discount_last_round(loss_share)
     for _ in range(state.progress.round_count, snapshot.round_count):
         state.progress = record_progress(state.progress, state.predicted_rounds)
     for index in range(state.accuracy_count, len(snapshot.accuracies)):

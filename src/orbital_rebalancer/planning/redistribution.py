@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS
 from orbital_rebalancer.planning.demand import Demand
+from orbital_rebalancer.planning.forecast.snapshots import apply_transfers
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
@@ -24,8 +24,8 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_control_epoch,
 )
 from orbital_rebalancer.planning.scheduling.pricing import compute_surplus_energy
-from orbital_rebalancer.planning.snapshots import apply_transfers
-from orbital_rebalancer.planning.strategy import Strategy
+from orbital_rebalancer.planning.search.cost_model import LENGTH_RATIOS
+from orbital_rebalancer.planning.search.strategy import Strategy
 from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import get_region_map
@@ -183,7 +183,7 @@ class Redistributor:
     def route_supply(
         self, snapshot: PlannerInput, state: PlannerState, interval_s: float
     ) -> FlowPlan:
-        """Return the routes of the leader's stock for interval_s from snapshot on."""
+        """Return the routes of the carried tiles for interval_s from snapshot on."""
         world, tile_bits = self._world, 8 * self._scenario.data.tile_bytes
         forest = draft_control_epoch(world, self._budget, snapshot, interval_s).forest
         region_map = get_region_map(self._strategy.get_current_option(state).predictor)

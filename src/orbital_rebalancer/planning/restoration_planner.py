@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_control_epoch
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch
@@ -41,7 +42,7 @@ class RestorationPlanner:
     def __init__(self, scenario: Scenario, world: World, target_s: float | None) -> None:
         """target_s is when the job reached its target, or None if it lacks tiles to train on."""
         self._scenario, self._world, self._target_s = scenario, world, target_s
-        self._budget = EnergyBudget(world, scenario.training)
+        self._budget = BatteryAllocation(world, scenario.training)
         self._router = Router(world, scenario.data.tile_bytes)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
@@ -64,18 +65,33 @@ class RestorationPlanner:
 
         No plan of a leader in orbit can restore them.
         """
-        training, lease_s = self._scenario.training, lease.deadline_s - lease.start_s
-        duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * self._compute_uplink_s(snapshot)
-        end_s = min(training.horizon_s, self._world.contacts.end_s)
-        is_brief = duration_s <= min(
-            lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, end_s - snapshot.time_s
-        )
-        if not is_brief or training.energy_budget_wh:
+        lease_s = lease.deadline_s - lease.start_s
+        if (duration_s := self._find_brief_duration(snapshot, lease_s)) is None:
             return lease
         schedule, _ = self._schedule_uplinks(snapshot, max(duration_s, lease_s))
         if len(schedule.transfers) == 0:
             return lease
         return replace(schedule, planner_state=lease.planner_state, successor=lease.successor)
+
+    def _find_brief_duration(self, snapshot: PlannerInput, lease_s: float) -> float | None:
+        """Return the time for restoring all tiles, or None if a lease may not wait that long."""
+        training = self._scenario.training
+        duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * self._compute_uplink_s(snapshot)
+        end_s = min(training.horizon_s, self._world.contacts.end_s)
+        max_s = min(lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, end_s - snapshot.time_s)
+        return duration_s if duration_s <= max_s and not training.energy_budget_wh else None
+
+    def can_restore_between_leases(self, snapshot: PlannerInput) -> bool:
+        """Whether add_to_lease would restore tiles soon, if the leader returned its lease now."""
+        if self._find_brief_duration(snapshot, 0.0) is None:
+            return False
+        timeline = build_timeline(self._world, snapshot, MIN_EPOCH_S, 1)
+        (has_ground,) = (
+            np.minimum(*map(timeline.sum_components, (timeline.uplink_bps, timeline.downlink_bps)))
+            > 0
+        )
+        is_reached = has_ground & ~snapshot.silent
+        return bool(has_ground[snapshot.leader] and snapshot.missing_counts[is_reached].any())
 
     def _schedule_uplinks(
         self, snapshot: PlannerInput, duration_s: float

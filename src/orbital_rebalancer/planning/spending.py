@@ -1,4 +1,4 @@
-"""How a planner aims for training.energy_budget_wh. protocol/energy_meter.py enforces it."""
+"""How a planner aims for training.energy_budget_wh. protocol/ground/energy_meter.py enforces it."""
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh

@@ -10,13 +10,13 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.leader_path import LeaderPath
-from orbital_rebalancer.planning.regional_stock import limit_offers
+from orbital_rebalancer.planning.leadership.leader_path import LeaderPath
+from orbital_rebalancer.planning.leadership.subnets import find_subnets, sum_groups
+from orbital_rebalancer.planning.leadership.timeline import build_timeline
+from orbital_rebalancer.planning.regional_tiles import limit_offers
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
 from orbital_rebalancer.planning.scheduling.forest import Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.planning.subnets import find_subnets, sum_groups
-from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.prediction.coverage import RegionMap
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -24,7 +24,7 @@ LINK_SHARE = 0.8
 """Share of a link's time that tiles may fill. Models and checkpoints need the rest."""
 
 OVERRUN_SHARE = 0.2
-"""The stock is divided as if the job took this much longer than predicted."""
+"""The carried tiles are divided as if the job took this much longer than predicted."""
 
 BATCHES_PER_LINK = 5
 MAX_ROUTE_COUNT = 60
@@ -55,7 +55,9 @@ def plan_supply(
     max_batch_count = max(int(np.median(capacities)) // BATCHES_PER_LINK, 1)
     draws, ranks = _count_future_draws(world, snapshot, path)
     counts = snapshot.held_counts.copy()
-    available_counts = limit_offers(region_map, counts, forest.members, path.stock_count).tolist()
+    available_counts = limit_offers(
+        region_map, counts, forest.members, path.carried_tile_count
+    ).tolist()
 
     def find_route(group: int, class_index: int) -> Route | None:
         """Search breadth-first for a source whose tiles would be drawn far less often."""
@@ -105,7 +107,7 @@ def plan_supply(
 def _count_future_draws(
     world: World, snapshot: PlannerInput, path: LeaderPath
 ) -> tuple[FloatArray, IntArray]:
-    """Divide path.stock_count in proportion to the samples that each satellite will draw.
+    """Divide path.carried_tile_count in proportion to the samples that each satellite will draw.
 
     In the second column of the draws[N, 2], a subnet's last leader also has those of later subnets.
     The ranks[N] order the subnets along the path, and are -1 for the others.
@@ -117,7 +119,7 @@ def _count_future_draws(
     assert snapshot.leader is not None
     leaders[0] = snapshot.leader
     is_member = timeline.labels == timeline.labels[np.arange(SLOT_COUNT), leaders, None]
-    speeds, slot_draw_count = is_member * world.tiles_per_s, path.stock_count / SLOT_COUNT
+    speeds, slot_draw_count = is_member * world.tiles_per_s, path.carried_tile_count / SLOT_COUNT
     own_draws = slot_draw_count * (speeds / speeds.sum(1, keepdims=True)).sum(0)
     draws, ranks = np.column_stack([own_draws, own_draws]), np.full(len(subnets), -1)
     for subnet, slot in zip(*np.unique(subnets[leaders], return_index=True), strict=True):

@@ -12,8 +12,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
     """Share of the time that the cost model, or ideal data, must save for a move to be proposed."""
-    min_stock_gain: float = 0.2
-    """The same for a stock, by the path search. A stock multiplies a job's energy by up to 3."""
+    min_carried_tile_gain: float = 0.2
+    """The same for carried tiles, by the path search. They multiply a job's energy by up to 3."""
     min_change_gain: float = 0.1
     """Share of the remaining time that another aggregator or leader must save in mid-run."""
     local_step_tolerance: float = 0.2

@@ -17,7 +17,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_text
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.models.layout import ParameterLayout
 
 MAX_CALIBRATION_BYTES = 2**20
 MAX_OFFSET = 20.0

@@ -19,9 +19,9 @@ from orbital_rebalancer.prediction.trials import (
     extrapolate_curve,
 )
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.stages import CROP_STAGES
 from orbital_rebalancer.training.sampler import compute_expected_samples
-from orbital_rebalancer.training.stages import CROP_STAGES
 
 JOB_DEVIATIONS = {"level": 2.0, "ceiling": 0.04, "batch": 0.4, "reuse": 0.2}
 ALGORITHM_DEVIATIONS = {"level": 0.3, "skew": 0.5}

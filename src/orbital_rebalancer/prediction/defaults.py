@@ -18,8 +18,8 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.deep_recipes import is_deep
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.stages import CROP_STAGES, list_stages
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.stages import CROP_STAGES, list_stages
 
 COEFFICIENTS_PATH = Path(__file__).with_name("defaults.json")
 

@@ -15,6 +15,7 @@ from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target, get_profile
 from orbital_rebalancer.prediction.formula import MIN_GAP
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.convergence import TARGET_STREAK
 from orbital_rebalancer.training.deep_recipes import is_deep
 
 REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.08, 80, 1.47
@@ -42,6 +43,7 @@ def estimate_ground_training(
     bits = 8 * scenario.data.tile_bytes * tile_count
     limit_s = min(training.horizon_s, world.contacts.end_s)
     training_s = EPOCH_COUNT * tile_count * scenario.get_sample_flops() / scenario.ground.flops
+    training_s += TARGET_STREAK * scenario.ground.round_overhead_s  # The fewest rounds of any job.
     capture_s = profile.imaging.find_due_time(tile_count) if profile.imaging else 0.0
     time_s = max(_estimate_sample_downlink(world, bits), capture_s) + training_s
     return None if profile.unreachable_reason or time_s > limit_s else time_s

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.prediction.calibration import Calibration
@@ -22,7 +22,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.models.layout import ParameterLayout
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.trainer import Trainer
 from orbital_rebalancer.training.trial import render_tile_pool

@@ -12,13 +12,14 @@ from numpy.typing import ArrayLike
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.worker_monitor import limit_call
+from orbital_rebalancer.base.processes.worker_monitor import limit_call
 from orbital_rebalancer.prediction.builtin import (
     BuiltinPredictor,
     build_builtin_predictor,
 )
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.coverage import RegionMap
+from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.global_random import import_seeded_object
@@ -79,6 +80,11 @@ def bind_regions(
         holdings = region_map.describe_holdings(held_counts, turnover)
         return msgspec.structs.replace(predictor, holdings=holdings)
     return predictor
+
+
+def get_error_model(predictor: Predictor) -> ErrorModel:
+    """Return GENERIC_ERROR_MODEL unless predictor was fitted to trials of such a job."""
+    return predictor.error_model if isinstance(predictor, BuiltinPredictor) else GENERIC_ERROR_MODEL
 
 
 def get_region_map(predictor: Predictor) -> RegionMap | None:

@@ -12,15 +12,17 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
-from orbital_rebalancer.prediction.builtin import BuiltinPredictor
-from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.defaults import ErrorModel
+from orbital_rebalancer.prediction.predictor import Predictor, get_error_model
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 STREAK_LENGTH = 3
 """Consecutive model versions that must reach the target."""
 
 MAX_MISSED_PROGRESS = 0.25
+SHARED_PROGRESS = 0.65
+"""Rounds that lack a class count up to SHARED_PROGRESS times the squared share of the classes that
+they have, and at least up to MAX_MISSED_PROGRESS (journal/pass-deadlines.md)."""
 MAX_RECALL = 0.9
 """The mean recall that is assumed for the classes that do train."""
 
@@ -84,7 +86,9 @@ def limit_progress(
     """
     missed, max_accuracy = missed * is_absent, (1 - is_absent.mean()) * MAX_RECALL
     if is_absent.any() and (training.has_recall_target or max_accuracy < training.planned_accuracy):
-        progress = min(progress, max(MAX_MISSED_PROGRESS - missed.max(), progress / 1e4))
+        limit = (not training.has_recall_target) * SHARED_PROGRESS * (1 - is_absent.mean()) ** 2
+        limit = max(limit, MAX_MISSED_PROGRESS)
+        progress = min(progress, max(limit - missed.max(), progress / 1e4))
     return progress, missed + progress * is_absent
 
 
@@ -116,9 +120,7 @@ def estimate_remaining_progress(predictor: Predictor, state: ProgressState) -> E
     Without accuracies, as in a forecast, the median falls from 1 to 0. With them it is at least
     one round: only the caller knows that the run has ended.
     """
-    model = (
-        predictor.error_model if isinstance(predictor, BuiltinPredictor) else GENERIC_ERROR_MODEL
-    )
+    model = get_error_model(predictor)
     if state.evaluated_progress < MIN_CURVE_PROGRESS:
         ends = np.exp([0, -model.log_half_width, model.log_half_width])
         return Estimate(*np.maximum(ends - state.progress, 0.0).tolist())

@@ -13,6 +13,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 EUROSAT_FINGERPRINT = "446e2c44c797cd27df00262fa79559f2"
 """Dataset.fingerprint of EuroSAT RGB with the default tile size, bands and split."""
+UNFITTED_NOTICE_PREFIX = "The predictor was not fitted to"
 
 
 def has_fitted_images(scenario: Scenario, dataset: Dataset) -> bool:
@@ -60,9 +61,15 @@ def list_prediction_notices(
     if scenario.planner.predictor != "builtin" or calibration or scenario.training.is_asynchronous:
         return []
     differences = list_job_differences(scenario, dataset) or list_unmeasured_settings(scenario)
-    if not differences:
+    other_differences = [
+        text for text in differences if not text.startswith("training.target_accuracy")
+    ]
+    has_target = not scenario.training.has_fixed_duration
+    if not (differences := differences if has_target else other_differences):
         return []
+    # If only the target differs, explain_unreachable_target has compared it with the ceiling.
+    caveat = ", and the target may not be reachable" if has_target and other_differences else ""
     return [
-        f"The predictor was not fitted to {', '.join(differences)}. Predicted times may be off by "
-        "a factor of 3, and the target may not be reachable."
+        f"{UNFITTED_NOTICE_PREFIX} {', '.join(differences)}. Predicted times may be off by "
+        f"a factor of 3{caveat}."
     ]

@@ -13,9 +13,9 @@ from orbital_rebalancer.prediction.placements import raise_to_floor
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.models.stages import adapt_recipe, get_stage_layout, list_stages
 from orbital_rebalancer.training.sampler import compute_expected_samples
 from orbital_rebalancer.training.stage_release import StageProgress
-from orbital_rebalancer.training.stages import adapt_recipe, get_stage_layout, list_stages
 from orbital_rebalancer.training.trainer import Trainer, compute_balanced_accuracy
 from orbital_rebalancer.training.trial import Trial, TrialRound
 

@@ -18,6 +18,7 @@ from orbital_rebalancer.protocol.messages import (
     Message,
     Notification,
     ReportMessage,
+    StepHint,
     SumChunk,
     Tag,
     Tick,
@@ -28,7 +29,7 @@ from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.store import Account, TransferBuffer
-from orbital_rebalancer.training.client_round import ClientResult
+from orbital_rebalancer.training.client_round import UpdateFunction
 from orbital_rebalancer.training.local_step import LocalStep
 
 
@@ -174,7 +175,7 @@ class Train(Effect, frozen=True):
     """
 
     step: LocalStep
-    compute_update: Callable[..., ClientResult]
+    compute_update: UpdateFunction
     model_version: int
 
 
@@ -274,6 +275,13 @@ class ClusterState(NamedTuple):
 class SendCall(Effect, frozen=True):
     endpoint: int
     message: CallMessage
+
+
+class SendHint(Effect, frozen=True):
+    """It may be skipped, and nobody learns of its loss."""
+
+    endpoint: int
+    message: StepHint
 
 
 class ExpectReply(Effect, frozen=True):

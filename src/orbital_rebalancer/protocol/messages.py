@@ -12,7 +12,7 @@ from orbital_rebalancer.records.captures import CaptureReport
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Admission, MissedHop
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.records.store import Fragments, Rival
+from orbital_rebalancer.records.store import CompetingPlan, Fragments
 from orbital_rebalancer.records.updates import PackedUpdate
 
 HASH_PREFIX_BYTES = 8
@@ -73,7 +73,7 @@ class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     earlier_deadline_s: float = 0.0
     """Of all plans that have begun. A satellite without a gauge may have admitted any of them."""
     sample_count: int = 0
-    """Of all rounds of its fork. See Rival."""
+    """Of all rounds of its fork. See CompetingPlan."""
 
 
 class SessionOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -191,7 +191,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """Its intact copies of missing tiles."""
     has_more_losses: bool = False
     """Whether lost, reclaimed or unlisted_copies was truncated."""
-    rival: Rival | None = None
+    competing_plan: CompetingPlan | None = msgspec.field(name="rival", default=None)
     unlisted_copies: Ranges = []
     """Without an archive, the tiles that it holds although the plan does not list them."""
     slow_rates: list[tuple[int, float]] = []
@@ -264,10 +264,25 @@ class CallMessage(LinkMessage, frozen=True):
     """See LeaseHeader."""
 
 
+class StepHint(LinkMessage, frozen=True):
+    """Shows a standby the entries and the sum that a Replication is about to bring.
+
+    It crosses no simulated link, and only fills a cache, so that the real computation of the
+    standby's step overlaps the round of tag.
+    """
+
+    parent_hash: bytes
+    entries: list[tuple[bytes, bytes]]
+    tensors: bytes
+
+
 StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage | HopTimeout
 Message = PlanMessage | StreamMessage
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message | CallMessage] = build_decoder(
     Message | CallMessage
+)
+SATELLITE_PROCESS_DECODER: msgspec.msgpack.Decoder[Message | CallMessage | StepHint] = (
+    build_decoder(Message | CallMessage | StepHint)
 )
 
 

@@ -14,11 +14,11 @@ from orbital_rebalancer.base.arrays import (
     RecordArray,
 )
 from orbital_rebalancer.base.segments import expand_ranges
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
-from orbital_rebalancer.protocol.retention import list_kept_ranges
-from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.retention import list_kept_ranges
+from orbital_rebalancer.protocol.state.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
 
@@ -108,16 +108,20 @@ def _narrow_integers(rows: IntArray) -> tuple[RecordArray, str]:
     return rows.astype(dtype), f"<{rows.shape[1]}{'BHIQ'[dtype.itemsize.bit_length() - 1]}"
 
 
+class RowTables(NamedTuple):
+    """The tables in which each node has any number of rows, ordered by node."""
+
+    hops: RecordArray
+    owned: IntArray
+    dispatches: RecordArray
+    receipt_requests: RecordArray
+
+
 def pack_parts(
-    nodes: RecordArray,
-    sample_counts: IntArray,
-    row_counts: IntArray,
-    hops: RecordArray,
-    owned: IntArray,
-    dispatches: RecordArray,
-    receipt_requests: RecordArray,
+    nodes: RecordArray, sample_counts: IntArray, row_counts: IntArray, row_tables: RowTables
 ) -> PlanParts:
-    """nodes has PLAN_NODE rows. row_counts[node] has its rows in each of the last four tables."""
+    """nodes has PLAN_NODE rows. row_counts[node] has its rows in each of row_tables."""
+    hops, owned, dispatches, receipt_requests = row_tables
     counts, count_format = _narrow_integers(sample_counts)
     ranges, owned_format = _narrow_integers(owned)
     row_bytes = hops.itemsize, struct.calcsize(owned_format)
@@ -173,7 +177,8 @@ def build_parts(
         (hop_counts, range_counts[satellites], dispatch_counts, request_counts)
     )
     sample_counts = schedule.sample_counts[satellites]
-    return pack_parts(nodes, sample_counts, row_counts, end_hops, owned, dispatches, requests)
+    row_tables = RowTables(end_hops, owned, dispatches, requests)
+    return pack_parts(nodes, sample_counts, row_counts, row_tables)
 
 
 def slice_parts(parts: PlanParts, first: int, stop: int) -> PlanParts:

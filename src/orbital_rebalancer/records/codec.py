@@ -5,8 +5,10 @@ the little-endian data. In extension type 2, which only log entries use, columns
 data. Only the element types in ARRAY_TYPES decode, so no input creates objects.
 """
 
+import math
 import struct
 import zlib
+from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -49,6 +51,8 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
 _TYPE_CODES = {dtype: code for code, dtype in enumerate(ARRAY_TYPES)}
 _ARRAY_EXTENSION, _PACKED_EXTENSION = 1, 2
 _MIN_PACKED_BYTES = 512
+_MAX_CACHED_BYTES, _CACHED_ARRAY_COUNT = 2**17, 24
+"""A node reads the entries of an epoch several times, and the next epoch repeats some arrays."""
 _MIN_VIEW_BYTES = 2**18
 """A byte array of this size stays in the frame that it was decoded from, if that is writable."""
 
@@ -65,10 +69,22 @@ def _encode_array(value: Any) -> Any:
     return msgspec.msgpack.Ext(_ARRAY_EXTENSION, b"".join((_encode_header(value), value.ravel())))
 
 
+@lru_cache(_CACHED_ARRAY_COUNT)
+def _pack_elements(elements: bytes, type_code: int) -> bytes:
+    return pack_array(np.frombuffer(elements, ARRAY_TYPES[type_code]))
+
+
+@lru_cache(_CACHED_ARRAY_COUNT)
+def _unpack_elements(packed: bytes, type_code: int, shape: tuple[int, ...]) -> bytes:
+    return unpack_array(memoryview(packed), ARRAY_TYPES[type_code], shape).tobytes()
+
+
 def _encode_packed_array(value: Any) -> Any:
     if value.nbytes < _MIN_PACKED_BYTES:
         return _encode_array(value)
-    return msgspec.msgpack.Ext(_PACKED_EXTENSION, _encode_header(value) + pack_array(value))
+    header, is_cached = _encode_header(value), value.nbytes <= _MAX_CACHED_BYTES
+    packed = _pack_elements(value.tobytes(), header[0]) if is_cached else pack_array(value)
+    return msgspec.msgpack.Ext(_PACKED_EXTENSION, header + packed)
 
 
 def _decode_array(code: int, data: memoryview) -> Any:
@@ -76,7 +92,9 @@ def _decode_array(code: int, data: memoryview) -> Any:
         shape = struct.unpack_from(f"<{data[1]}I", data, 2)
         elements, dtype = data[2 + 4 * len(shape) :], ARRAY_TYPES[data[0]]
         if code == _PACKED_EXTENSION:
-            return unpack_array(elements, dtype, shape)
+            if math.prod(shape) * dtype.itemsize > _MAX_CACHED_BYTES:
+                return unpack_array(elements, dtype, shape)
+            elements = memoryview(_unpack_elements(bytes(elements), data[0], shape))
         if len(elements) >= _MIN_VIEW_BYTES and dtype.itemsize == 1 and not elements.readonly:
             return np.frombuffer(elements, dtype).reshape(shape)
         # The bytearray copy is aligned and writable, and does not keep the frame alive.

@@ -40,6 +40,9 @@ CLIENT = np.dtype(
 )
 """What the ground knows of one satellite."""
 
+REACH_S = 86_400.0
+"""A step does not wait for a satellite without a session this long ago or a pass this far ahead."""
+
 DiscardReason = Literal["owner", "buffer", "lost"]
 """A tile has changed owner, a tile is in the buffer already, or the update's file is lost."""
 
@@ -51,6 +54,8 @@ class Exchange(msgspec.Struct, frozen=True, kw_only=True):
     """SESSION rows."""
     next_transfer_s: float = 0.0
     """No later epoch moves or restores tiles before this time."""
+    step_size: int = 0
+    """The updates of a step: training.buffer_size, unless fewer satellites can send one."""
 
 
 class BufferedUpdate(msgspec.Struct, frozen=True, kw_only=True):

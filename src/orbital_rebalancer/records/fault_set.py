@@ -47,7 +47,7 @@ class FaultSet:
             corrupted_updates=tuple(sorted(self.corrupted_updates - excluded.corrupted_updates)),
         )
 
-    def list_struck_faults(self) -> list[ScheduledFault]:
+    def list_applied_faults(self) -> list[ScheduledFault]:
         """Return the scheduled faults in time order, without those whose damage is still due."""
         faults = (
             fault

@@ -11,7 +11,7 @@ EXACT_BITS = 64
 
 
 class Stage(IntEnum):
-    """Which model a round trains. training/stages.py defines the smaller ones."""
+    """Which model a round trains. training/models/stages.py defines the smaller ones."""
 
     WHOLE = 0
     TIED = 1  # a kernel is the binomial filter times a matrix over the channels

@@ -41,7 +41,7 @@ class RunDirectory:
 
     @property
     def inputs(self) -> Path:
-        """The snapshot of the job (jobs/manifest.py)."""
+        """The snapshot of the job (jobs/snapshot/manifest.py)."""
         return self.root / "inputs"
 
     @property
@@ -110,7 +110,7 @@ class RunDirectory:
 
     @property
     def position(self) -> Path:
-        """On etcd, the last entry that this directory has seen (runtime/position_file.py)."""
+        """On etcd, the last entry that this directory has seen (position_file.py)."""
         return self.root / "position"
 
     @property

@@ -74,6 +74,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
     follows_outage: bool = False
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
+    follows_rescue: bool = False
+    """Whether leader has just started from the last version, with an empty optimizer."""
     has_kept_model: bool = False
     """Whether satellites keep the newest version, so that a lease needs no uplink of it."""
     unrestorable_counts: IntArray | None = None
@@ -84,6 +86,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """What recent reports have measured."""
     loss_share: float = 0.0
     """The share of the reports that recent rounds have repeatedly lost, before any amendment."""
+    last_loss_share: float = 0.0
+    """The share that the last round has lost, before any amendment."""
     has_broken_sums: bool = False
     """Whether the sums of recent rounds have repeatedly broken off on their way."""
     repair_end_s: float | None = None
@@ -134,7 +138,7 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     transfers: RecordArray
     """TRANSFER rows. tile_count is 0 in a row that continues an open transfer."""
     spans: RecordArray | None = None
-    """One SPAN row per row of transfers. Read it with records.transfers.get_spans."""
+    """One SPAN row per row of transfers. Read it with scheduled_transfers.get_spans."""
     recipe: Recipe | None = None
     """The round's arithmetic. None without a round."""
     stripe_bounds: tuple[int, ...] = ()

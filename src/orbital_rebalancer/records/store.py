@@ -143,7 +143,7 @@ class TransferBuffer(msgspec.Struct, frozen=True, tag="buffer"):
     """The tiles that the store lacked before epoch. A repetition of it does not count them."""
 
 
-class Rival(NamedTuple):
+class CompetingPlan(NamedTuple):
     """A plan that a satellite has refused, because another fork occupied it."""
 
     rank: tuple[int, int, int, int]
@@ -184,11 +184,13 @@ class Account(msgspec.Struct, frozen=True, tag="account", omit_defaults=True):
     """By epoch, the tiles with a receipt. They are kept until the ground has decided the epoch."""
     clock_s: float = 0.0
     """The time of the last debit outside a plan, or of the replacement of a lost gauge."""
-    rival: Rival | None = None
+    competing_plan: CompetingPlan | None = msgspec.field(name="rival", default=None)
     tick_end_s: float = 0.0
     """The deadline of the last epoch in which it served reservations without a plan."""
     capture_count: int = 0
     """The captures that it has stored, skipped or missed."""
+    earlier_margin: tuple[float, float] | None = None
+    """Like (margin_wh, margin_start_s), for the earlier plans. It is set only near the reserve."""
 
 
 class Gauge(NamedTuple):

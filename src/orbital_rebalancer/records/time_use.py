@@ -18,7 +18,7 @@ class TimeUse(NamedTuple):
     contact_wait_s: float = 0.0
     energy_wait_s: float = 0.0
     store_and_forward_s: float = 0.0
-    """Leases, handovers and the final checkpoints, which lie outside all epochs."""
+    """Leases, leadership transfers and the final checkpoints, which lie outside all epochs."""
 
 
 def split_epoch_time(

@@ -1,12 +1,11 @@
-"""The transfers that are open between epochs, and how a schedule and a commit change them.
+"""The transfers that are open between epochs, and how a commit changes them.
 
 A transfer is a stream of fragments. Each row of Schedule.transfers reserves one route for one span
 of such a stream. A row with a positive tile_count opens a transfer, and the others continue one.
 """
 
-import sys
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Self
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -22,43 +21,8 @@ from orbital_rebalancer.records.arrays import (
 )
 from orbital_rebalancer.records.ground import select_reported
 
-if TYPE_CHECKING:
-    from orbital_rebalancer.records.schedule import Schedule
-
 ROW_BITS = 32
 """A transfer's id is (epoch << ROW_BITS) + row of the schedule that opened it."""
-
-
-def get_spans(schedule: "Schedule", epoch: int) -> RecordArray:
-    """Return schedule.spans. In format version 1, each transfer arrives before its report."""
-    if schedule.spans is not None:
-        return schedule.spans
-    spans = np.zeros(len(schedule.transfers), SPAN)
-    spans["transfer_id"] = (epoch << ROW_BITS) + np.arange(len(spans))
-    spans["stop"] = schedule.transfers["tile_count"].astype(np.int64) * FRAGMENT_COUNT
-    spans["first_arrival_s"], spans["last_arrival_s"] = schedule.start_s - 1, schedule.start_s
-    return spans
-
-
-class RouteLengths:
-    """The hop count of each span of each transfer, over the first plans of a chain's epochs."""
-
-    def __init__(self) -> None:
-        self._spans: dict[int, list[tuple[int, int, int]]] = {}
-
-    def add_schedule(self, schedule: "Schedule", epoch: int) -> None:
-        spans = get_spans(schedule, epoch)[["transfer_id", "first", "stop"]].tolist()
-        hop_counts = np.bincount(schedule.select_tile_hops()["transfer"], minlength=len(spans))
-        for (transfer_id, first, stop), hop_count in zip(spans, hop_counts.tolist(), strict=True):
-            self._spans.setdefault(transfer_id, []).append((first, stop, hop_count))
-
-    def compute_mean_hop_count(self, transfer_id: int) -> float:
-        """Average over the fragments so far, each on its last route. Without any, return 0."""
-        fragment_count, hop_total, end = 0, 0, sys.maxsize
-        for first, stop, hop_count in reversed(self._spans.get(transfer_id, [])):
-            count, end = max(min(stop, end) - first, 0), min(first, end)
-            fragment_count, hop_total = fragment_count + count, hop_total + count * hop_count
-        return hop_total / max(fragment_count, 1)
 
 
 def count_transferred(transfers: RecordArray, shape: tuple[int, ...]) -> IntArray:
@@ -104,31 +68,6 @@ class OpenTransfers(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         transfers["tile_count"] -= self.rows["settled_tile_count"]
         return transfers
 
-    def add_schedule(self, schedule: "Schedule", epoch: int) -> Self:
-        """Return the transfers that are open while the first plan of epoch executes."""
-        if len(schedule.transfers) == 0:
-            return self
-        spans, is_new = get_spans(schedule, epoch), schedule.transfers["tile_count"] > 0
-        added = np.zeros(np.count_nonzero(is_new), OPEN_TRANSFER)
-        added[list(TRANSFER.names or ())] = schedule.transfers[is_new]
-        added["id"] = spans["transfer_id"][is_new]
-        rows = np.concatenate((self.rows, added))
-        indices = rows["id"].searchsorted(spans["transfer_id"])
-        np.maximum.at(rows["reserved_count"], indices, spans["stop"])
-        np.maximum.at(rows["expiry_s"], indices, spans["expiry_s"])
-        hops, routes = schedule.select_tile_hops(), dict(self.routes)
-        bounds = hops["transfer"].searchsorted(np.arange(len(spans) + 1)).tolist()
-        for row in np.flatnonzero(spans["stop"] % FRAGMENT_COUNT).tolist():
-            contacts = hops["contact"][bounds[row] : bounds[row + 1]]
-            routes[int(spans["transfer_id"][row])] = tuple(contacts.tolist())
-        return type(self)(
-            rows=rows,
-            spans=np.concatenate((self.spans, spans)),
-            routes=routes,
-            hops=np.concatenate((self.hops, hops)),
-            hop_epochs=np.append(self.hop_epochs, np.full(len(hops), epoch)),
-        )
-
     def count_due_fragments(
         self, hops: RecordArray, satellite_count: int, deadline_s: float = -np.inf
     ) -> IntArray:
@@ -149,7 +88,7 @@ class OpenTransfers(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         np.minimum.at(due_counts, indices[is_late], spans["first"] + arrived_counts)
         return np.asarray(np.maximum(due_counts, rows["settled_tile_count"] * FRAGMENT_COUNT))
 
-    def settle(
+    def settle_tiles(
         self,
         due_counts: IntArray,
         reported: BoolArray,

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec import DecodeError
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import call_in_worker, start_call
+from orbital_rebalancer.base.processes.parallel import call_in_worker, start_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.baselines import (
@@ -17,8 +17,8 @@ from orbital_rebalancer.report.baselines import (
     predict_baseline,
     rebuild_world,
 )
-from orbital_rebalancer.runs.check import check_directory
-from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.results.check import check_directory
+from orbital_rebalancer.results.log_reader import read_genesis
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 MAX_CONCURRENT_CELL_COUNT = 2**18

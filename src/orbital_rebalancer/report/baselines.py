@@ -13,11 +13,11 @@ from orbital_rebalancer.compat.conversion.relocation import (
 )
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.capture import divide_by_shares
+from orbital_rebalancer.jobs.preview.forecasts import ForecastJob, load_forecast
+from orbital_rebalancer.jobs.stored_inputs import read_stored_world
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.forecasts import load_forecast
-from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.stored_inputs import read_stored_world
+from orbital_rebalancer.results.log_reader import read_genesis
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -59,13 +59,8 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
     profile, counts = read_profile(directory), genesis.initial_counts
     if profile.imaging:
         counts = divide_by_shares(np.array(profile.imaging.counts[-1]), np.ones(counts.shape))
-    forecast = load_forecast(
-        msgspec.structs.replace(scenario, planner=planner),
-        world,
-        counts,
-        genesis.class_names,
-        profile,
-    )
+    baseline = msgspec.structs.replace(scenario, planner=planner)
+    forecast = load_forecast(ForecastJob(baseline, world, counts, genesis.class_names, profile))
     return TimeToTarget(
         policy, "predicted", forecast.mission_time_s, *forecast.interval_s, forecast.reaches_target
     )

@@ -61,7 +61,7 @@ def draw_receivers(run: RunData, figure: Figure) -> None:
     label = f"Mean of the {np.count_nonzero(counts):,} receivers"
     axes.axvline(float(counts[counts > 0].mean()), color=style.INK, lw=0.9, ls="--", label=label)
     names = [style.format_label(run.node_names[index]) for index in order]
-    _format_ranking(axes, names, "Tiles received from satellites")
+    _label_ranking(axes, names, "Tiles received from satellites")
     axes.set_ylabel("Busiest receivers")
     style.add_legend(figure)
 
@@ -78,16 +78,14 @@ def draw_busiest_links(run: RunData, usage: LinkUsage, figure: Figure) -> None:
         style.format_label(" → ".join(run.node_names[node] for node in pair))
         for pair in zip(usage.source[indices], usage.target[indices], strict=True)
     ]
-    _format_ranking(axes, names, "Transmission time (s)")
+    _label_ranking(axes, names, "Transmission time (s)")
     axes.set_ylabel("Busiest of each kind")
     style.add_legend(figure)
 
 
-def _format_ranking(axes: Axes, names: Sequence[str], value_label: str) -> None:
+def _label_ranking(axes: Axes, names: Sequence[str], value_label: str) -> None:
     style.label_rows(axes, names)
-    axes.set(xlabel=value_label, xlim=(0, None), ylim=(max(len(names), 3) - 0.5, -0.5))
-    axes.xaxis.set_major_locator(MaxNLocator(4))
-    axes.grid(axis="y", visible=False)
+    style.format_value_axis(axes, value_label, max(len(names), 3))
 
 
 def draw_link_utilization(run: RunData, utilization: FloatArray, figure: Figure) -> None:

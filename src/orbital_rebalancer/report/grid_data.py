@@ -11,9 +11,9 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.experiments.grid import Cell, CellResult, read_cell_result
 from orbital_rebalancer.experiments.grid_table import Row, build_result_row, format_axis_value
+from orbital_rebalancer.jobs.outputs import ERROR_FILE, read_json
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.outputs import ERROR_FILE, read_json
-from orbital_rebalancer.runs.status import is_cell_resumed
+from orbital_rebalancer.results.status import is_cell_resumed
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.tables import read_table

@@ -22,8 +22,8 @@ from orbital_rebalancer.report.content import (
 )
 from orbital_rebalancer.report.grid_data import GridRun, group_runs, list_axes
 from orbital_rebalancer.report.scenario_text import list_job_properties
-from orbital_rebalancer.runs.class_recalls import list_grid_recall_warnings
-from orbital_rebalancer.runs.objective import has_fixed_duration
+from orbital_rebalancer.results.class_recalls import list_grid_recall_warnings
+from orbital_rebalancer.results.objective import has_fixed_duration
 
 MAX_DESCRIBED_SETTING_COUNT = 6
 STATUS_CAVEATS = {

@@ -7,6 +7,7 @@ from typing import Any
 
 from orbital_rebalancer.experiments.archive import COMPARISON_FILE
 from orbital_rebalancer.experiments.grid_table import Row, count_statuses
+from orbital_rebalancer.jobs.outputs import read_grid_manifest, read_json
 from orbital_rebalancer.report import grid_figures, grid_findings
 from orbital_rebalancer.report.content import (
     FigureFormat,
@@ -27,7 +28,6 @@ from orbital_rebalancer.report.grid_data import (
 from orbital_rebalancer.report.grid_figures import ACCURACY, ENERGY, MOVED_SHARE, TIME
 from orbital_rebalancer.report.scenario_text import format_shared_settings
 from orbital_rebalancer.report.style import Drawing, render_figures
-from orbital_rebalancer.runs.outputs import read_grid_manifest, read_json
 
 POINT_CAPTIONS = {
     TIME: "Each marker is one run. An arrow marks a run that missed its target, so that its time "

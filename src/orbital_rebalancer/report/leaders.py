@@ -13,7 +13,7 @@ from orbital_rebalancer.report.run_data import RunData
 MAX_NAMED_LEADER_COUNT = 24
 
 
-class Tenure(NamedTuple):
+class LeaderInterval(NamedTuple):
     """Consecutive committed epochs of one leader."""
 
     leader: str
@@ -22,19 +22,19 @@ class Tenure(NamedTuple):
     round_count: int
 
 
-def list_tenures(run: RunData) -> list[Tenure]:
-    tenures = []
+def list_leader_intervals(run: RunData) -> list[LeaderInterval]:
+    intervals = []
     for leader, group in groupby(run.epochs, lambda epoch: epoch.leader):
         epochs, name = list(group), "ground" if leader is None else run.node_names[leader]
         round_count = sum(epoch.contributor_count > 0 for epoch in epochs)
-        tenures.append(Tenure(name, epochs[0].start_s, epochs[-1].end_s, round_count))
-    return tenures
+        intervals.append(LeaderInterval(name, epochs[0].start_s, epochs[-1].end_s, round_count))
+    return intervals
 
 
-def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
+def describe_leaders(run: RunData, intervals: Sequence[LeaderInterval]) -> Finding:
     """Describe a run in which a satellite led."""
     summary = run.summary
-    names = {row.leader for row in tenures if row.round_count}
+    names = {row.leader for row in intervals if row.round_count}
     satellites = names - {"ground"}
     leaders = list(satellites) if len(satellites) < 2 else [f"{len(satellites):,} satellites"]
     answer = " and ".join(leaders + ["the ground"] * ("ground" in names))
@@ -54,11 +54,11 @@ def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
     return Finding("Led by", f"{answer}." if answer else "", detail)
 
 
-def draw_leaders(run: RunData, tenures: Sequence[Tenure], figure: Figure) -> None:
+def draw_leaders(run: RunData, intervals: Sequence[LeaderInterval], figure: Figure) -> None:
     """Draw one row per leader, in the order of their first epochs."""
     axes, uncommitted = figure.subplots(), run.uncommitted_epochs
     series = {
-        ("Committed", style.BLUE): [row[:3] for row in tenures],
+        ("Committed", style.BLUE): [row[:3] for row in intervals],
         ("Abandoned", style.VERMILION): [row[1:4] for row in uncommitted if row.is_abandoned],
         ("Surplus", style.GRAY): [row[1:4] for row in uncommitted if not row.is_abandoned],
     }

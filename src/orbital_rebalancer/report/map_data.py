@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.report.map_layout import MapLayout, load_land_rings
 from orbital_rebalancer.report.run_data import NO_LINKS, RunData, get_active_duration
-from orbital_rebalancer.runs.time_series import LinkColumns, encode_links
+from orbital_rebalancer.results.time_series import LinkColumns, encode_links
 
 _ARRAY_TYPES = {"Uint8": "u1", "Int16": "<i2", "Uint32": "<u4", "Float32": "<f4"}
 UNITS_PER_DEGREE = 100

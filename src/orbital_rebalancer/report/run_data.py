@@ -10,22 +10,22 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.checker.run_files import read_contacts, read_world
+from orbital_rebalancer.jobs.outputs import read_json
 from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.runs.account.energy_account import compute_failed_energy
-from orbital_rebalancer.runs.account.run_account import ACCOUNT_KEYS, RunAccount
-from orbital_rebalancer.runs.account.tile_account import TileFlows, compute_tile_flows
-from orbital_rebalancer.runs.account.time_account import Period
-from orbital_rebalancer.runs.batteries import BatterySeries
-from orbital_rebalancer.runs.epoch_costs import find_emptied_satellites, find_missed_updates
-from orbital_rebalancer.runs.forks import UncommittedEpoch
-from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary
-from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
-from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.runs.time_series import (
+from orbital_rebalancer.records.run_files import read_contacts, read_world
+from orbital_rebalancer.results.account.energy_account import compute_failed_energy
+from orbital_rebalancer.results.account.run_account import ACCOUNT_KEYS, RunAccount
+from orbital_rebalancer.results.account.tile_account import TileFlows, compute_tile_flows
+from orbital_rebalancer.results.account.time_account import Period
+from orbital_rebalancer.results.batteries import BatterySeries
+from orbital_rebalancer.results.epoch_costs import find_emptied_satellites, find_missed_updates
+from orbital_rebalancer.results.forks import UncommittedEpoch
+from orbital_rebalancer.results.log_reader import LoggedEpoch, LogReader
+from orbital_rebalancer.results.log_summary import LogSummary
+from orbital_rebalancer.results.log_tables import EpochRow, RoundRow
+from orbital_rebalancer.results.time_series import (
     LinkColumns,
     LinkSeries,
     sum_link_columns,
@@ -182,7 +182,7 @@ def read_run(directory: RunDirectory) -> RunData:
         rounds=account.rounds,
         versions=account.versions,
         move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
-        faults=reader.facts.faults.list_struck_faults(),
+        faults=reader.facts.faults.list_applied_faults(),
     )
 
 

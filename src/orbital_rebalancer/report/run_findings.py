@@ -17,8 +17,8 @@ from orbital_rebalancer.report.content import (
 )
 from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
-from orbital_rebalancer.runs.class_recalls import list_recall_warnings, list_zero_recall_classes
-from orbital_rebalancer.runs.objective import has_fixed_duration, is_successful
+from orbital_rebalancer.results.class_recalls import list_recall_warnings, list_zero_recall_classes
+from orbital_rebalancer.results.objective import has_fixed_duration, is_successful
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 PROMISES = {
@@ -151,7 +151,7 @@ def describe_moves(run: RunData) -> Finding:
     )
 
 
-def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
+def describe_move_benefit(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     """Compare the run with the forecast of moving nothing or, if it moved nothing, everything.
 
     The run's own forecast must point the same way, or the difference may be the predictor's error.

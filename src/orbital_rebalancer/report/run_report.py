@@ -54,8 +54,8 @@ from orbital_rebalancer.report.time_findings import (
     describe_time_use,
     list_times_by_cause,
 )
-from orbital_rebalancer.runs.forks import UncommittedEpoch
-from orbital_rebalancer.runs.log_tables import EpochRow, RoundRow
+from orbital_rebalancer.results.forks import UncommittedEpoch
+from orbital_rebalancer.results.log_tables import EpochRow, RoundRow
 
 PREDICTION_CAPTION = (
     " Hollow markers are fault-free predictions from the initial state, with 90% intervals. Other "
@@ -128,11 +128,11 @@ def build_run_report(
     drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
     leader_findings = []
     if run.uncommitted_epochs or any(epoch.leader is not None for epoch in run.epochs):
-        tenures = leaders.list_tenures(run)
-        leader_findings.append(leaders.describe_leaders(run, tenures))
-        drawings["leaders"] = {"leaders": partial(leaders.draw_leaders, run, tenures)}
+        intervals = leaders.list_leader_intervals(run)
+        leader_findings.append(leaders.describe_leaders(run, intervals))
+        drawings["leaders"] = {"leaders": partial(leaders.draw_leaders, run, intervals)}
         tables["leaders"] = [
-            build_table("leaders", leaders.Tenure._fields, tenures),
+            build_table("leaders", leaders.LeaderInterval._fields, intervals),
             build_table("uncommitted-epochs", UncommittedEpoch._fields, run.uncommitted_epochs),
         ]
     figures = render_figures(drawings, figure_format)  # while the baselines are predicted
@@ -173,7 +173,7 @@ def build_run_report(
         findings=[
             run_findings.describe_target(run),
             run_findings.describe_moves(run),
-            run_findings.describe_payoff(run, times),
+            run_findings.describe_move_benefit(run, times),
             *run_findings.describe_promises(run, check),
             *leader_findings,
             describe_time_use(run),

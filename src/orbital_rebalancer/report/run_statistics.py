@@ -6,7 +6,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.report.run_data import RunData
-from orbital_rebalancer.runs.time_series import decode_links, encode_links
+from orbital_rebalancer.results.time_series import decode_links, encode_links
 
 
 class LinkUsage(NamedTuple):

@@ -1,4 +1,4 @@
-"""The tables of one run. docs/experiments.md lists their columns."""
+"""The tables of one run. journal/rules/outputs.md lists their columns."""
 
 from collections.abc import Mapping
 from operator import attrgetter
@@ -11,9 +11,9 @@ from orbital_rebalancer.report.run_statistics import (
     LinkUsage,
     compute_round_phases,
 )
-from orbital_rebalancer.runs.account.energy_account import EnergyParts
-from orbital_rebalancer.runs.account.tile_account import TileFlows
-from orbital_rebalancer.runs.account.time_account import Phases
+from orbital_rebalancer.results.account.energy_account import EnergyParts
+from orbital_rebalancer.results.account.tile_account import TileFlows
+from orbital_rebalancer.results.account.time_account import Phases
 
 GROUND_NAME = "ground"
 ENERGY_USES = {

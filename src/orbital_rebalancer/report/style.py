@@ -11,9 +11,9 @@ import matplotlib.style
 from matplotlib.axes import Axes
 from matplotlib.axis import Axis
 from matplotlib.figure import Figure
-from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter
+from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormatter
 
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.report.content import FigureFiles, FigureFormat
 
 Drawing: TypeAlias = Callable[[Figure], None]
@@ -129,6 +129,13 @@ def label_rows(axes: Axes, labels: Sequence[str], min_row_inches: float = 0.0) -
     axes.set_yticks(range(len(labels)), labels)
     row_inches = max(min_row_inches, TEXT_LINE_INCHES * count_lines(labels))
     axes.figure.set(figheight=0.9 + max(row_inches * len(labels), 6 * TEXT_LINE_INCHES))
+
+
+def format_value_axis(axes: Axes, label: str, row_count: int) -> None:
+    """Format the x axis of a chart with row_count rows, of which the first is at the top."""
+    axes.set(xlabel=label, xlim=(0, None), ylim=(row_count - 0.5, -0.5))
+    axes.xaxis.set_major_locator(MaxNLocator(4))
+    axes.grid(axis="y", visible=False)
 
 
 def get_series_style(index: int, series_count: int) -> dict[str, Any]:

@@ -10,7 +10,7 @@ TIME_CAUSES = {
     "link_s": "links",
     "contact_wait_s": "waiting for contacts",
     "energy_wait_s": "waiting for energy",
-    "store_and_forward_s": "leases, handovers and the last checkpoint",
+    "store_and_forward_s": "leases, leadership transfers and the last checkpoint",
     "recovery_s": "fault recovery",
 }
 MIN_LISTED_SHARE = 0.005

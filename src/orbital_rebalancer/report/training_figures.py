@@ -67,9 +67,7 @@ def draw_time_to_target(times: Sequence[TimeToTarget], figure: Figure) -> None:
         value = f"{'' if time.reaches_target else '> '}{format_number(time.mission_time_s)} s"
         labels.append(f"{style.format_label(time.policy)}: {value}\n({time.source})")
     style.label_rows(axes, labels, 0.36)
-    axes.set(xlabel="Mission time to target (s)", xlim=(0, None), ylim=(len(times) - 0.5, -0.5))
-    axes.xaxis.set_major_locator(MaxNLocator(4))
-    axes.grid(axis="y", visible=False)
+    style.format_value_axis(axes, "Mission time to target (s)", len(times))
 
 
 def draw_round_time(run: RunData, figure: Figure) -> None:
@@ -104,10 +102,8 @@ def draw_time_use(run: RunData, figure: Figure) -> None:
     style.label_rows(
         axes, [style.format_label(text.capitalize(), 24) for text in TIME_CAUSES.values()]
     )
-    axes.set(xlabel=style.TIME_LABEL, xlim=(0, None), ylim=(len(rows) - 0.5, -0.5))
+    style.format_value_axis(axes, style.TIME_LABEL, len(rows))
     style.add_legend(figure)
-    axes.xaxis.set_major_locator(MaxNLocator(4))
-    axes.grid(axis="y", visible=False)
 
 
 def draw_contributors(run: RunData, effects: Sequence[FaultEffect], figure: Figure) -> None:

@@ -9,18 +9,18 @@ import jinja2
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.report.analyses import start_analyses
-from orbital_rebalancer.report.content import FigureFormat, Report
-from orbital_rebalancer.report.map_data import compress_bytes
-from orbital_rebalancer.runs.check import open_checkable_log
-from orbital_rebalancer.runs.output_files import require_replaceable, write_output
-from orbital_rebalancer.runs.outputs import (
+from orbital_rebalancer.jobs.output_files import require_replaceable, write_output
+from orbital_rebalancer.jobs.outputs import (
     MANIFEST_FILE,
     RESULT_FILE,
     require_writable_directory,
 )
-from orbital_rebalancer.runs.status import require_run_directory
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.analyses import start_analyses
+from orbital_rebalancer.report.content import FigureFormat, Report
+from orbital_rebalancer.report.map_data import compress_bytes
+from orbital_rebalancer.results.check import open_checkable_log
+from orbital_rebalancer.results.status import require_run_directory
 
 CHECKSUM_PREFIX = b"\n<!-- orbital-rebalancer report sha256 "
 PAGE_SIGNATURE = b'<p class="product">Orbital Rebalancer</p>'

@@ -1,1 +1,1 @@
-"""The life cycle of one run: inputs, resources, execution, status and results."""
+"""Starts, resumes and finishes a run."""

@@ -5,33 +5,38 @@ import dataclasses
 from collections.abc import Callable
 from functools import partial
 
-from orbital_rebalancer.base.descriptors import advance_log_offsets
 from orbital_rebalancer.base.errors import (
     DivergenceError,
     InfeasibleError,
     InputError,
     LimitsChangedError,
 )
+from orbital_rebalancer.base.processes.descriptors import advance_log_offsets
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.records.log import get_stopping_limits
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import find_last_terms
-from orbital_rebalancer.runs.finishing import verify_stores
-from orbital_rebalancer.runs.forecasts import (
+from orbital_rebalancer.jobs.job_setup import PreparedJob
+from orbital_rebalancer.jobs.outputs import write_json
+from orbital_rebalancer.jobs.preview.forecasts import (
     discard_outdated_forecast,
     prepare_first_decision,
     write_forecast,
 )
-from orbital_rebalancer.runs.job_setup import PreparedJob
+from orbital_rebalancer.records.log import get_stopping_limits
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.results.fault_history import find_last_terms
+from orbital_rebalancer.results.writer import write_results
+from orbital_rebalancer.runs.finishing import verify_stores
 from orbital_rebalancer.runs.log_compaction import LogCompactor
-from orbital_rebalancer.runs.outputs import write_json
-from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_intact_tiles
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
-from orbital_rebalancer.runtime.cluster import bind_host, query_fingerprint, run_host
-from orbital_rebalancer.runtime.control import Progress
-from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.runtime.hosts.cluster import (
+    LauncherHooks,
+    bind_host,
+    query_fingerprint,
+    run_host,
+)
+from orbital_rebalancer.runtime.hosts.control import Progress
+from orbital_rebalancer.runtime.processes.tasks import Task
 
 ProgressCallback = Callable[[Progress], None] | None
 
@@ -84,6 +89,7 @@ def run_cluster(
             tasks.append(Task("the forecast", run_forecast, *timeouts_s))
             stack.callback(tasks[0].close)
         write_inventory = partial(verify_stores, job, log.deployment, directory)
+        hooks = LauncherHooks(report_progress, write_inventory, tasks)
         try:
             with (
                 enter_stage("Waiting for the next commit"),
@@ -92,14 +98,7 @@ def run_cluster(
             ):
                 start_stage.enter_context(enter_stage(description))
                 provisioning_wall_s = run_host(
-                    job,
-                    log.deployment,
-                    topology,
-                    directory,
-                    is_fresh,
-                    report_progress,
-                    write_inventory,
-                    tasks,
+                    job, log.deployment, topology, directory, is_fresh, hooks
                 )
         except DivergenceError as error:
             if host_index > 0:

@@ -1,4 +1,4 @@
-"""Finishes one host's part of a run: its inventory, its handover and its summary."""
+"""Finishes one host's part of a run: its inventory, its result upload and its summary."""
 
 import contextlib
 import os
@@ -10,35 +10,36 @@ from typing import Any
 
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.checker.inventory import write_inventory
+from orbital_rebalancer.checker.tiles.inventory import write_inventory
+from orbital_rebalancer.checker.tiles.stores import StoreFormat
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.jobs.outputs import (
+    write_json,
+)
 from orbital_rebalancer.records.chain import get_author
 from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_guard import read_stored_payloads
-from orbital_rebalancer.runs.logged_facts import LoggedFacts
-from orbital_rebalancer.runs.outputs import (
-    write_json,
-)
-from orbital_rebalancer.runs.results import write_results
+from orbital_rebalancer.results.log_guard import read_stored_payloads
+from orbital_rebalancer.results.logged_facts import LoggedFacts
+from orbital_rebalancer.results.writer import write_results
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.cluster import (
-    hand_over_history,
+from orbital_rebalancer.runtime.faults.final_faults import apply_final_faults
+from orbital_rebalancer.runtime.files.history_writer import open_idle_history, truncate_at_holes
+from orbital_rebalancer.runtime.hosts.cluster import (
+    upload_history,
     wait_for_result,
 )
-from orbital_rebalancer.runtime.election import read_newest_payloads
-from orbital_rebalancer.runtime.final_faults import apply_final_faults
-from orbital_rebalancer.runtime.history_writer import open_idle_history, truncate_at_holes
-from orbital_rebalancer.runtime.tasks import Task
-from orbital_rebalancer.runtime.topology import Deployment
+from orbital_rebalancer.runtime.hosts.election import read_newest_payloads
+from orbital_rebalancer.runtime.hosts.topology import Deployment
+from orbital_rebalancer.runtime.processes.tasks import Task
 
 
-def hand_over_after_restart(job: Job, log: StoppedLog) -> None:
+def upload_after_restart(job: Job, log: StoppedLog) -> None:
     """Leave the history and inventory for host 0, since no launcher of this host has done so."""
     if log.directory.history.exists():
         truncate_at_holes(log.directory.history)
         _write_host_inventory(job, log)
-        hand_over_history(job.scenario, log.deployment, log.directory)
+        upload_history(job.scenario, log.deployment, log.directory)
 
 
 def _find_job_end(newest_payloads: Iterable[bytes]) -> tuple[Plan | None, float]:
@@ -58,18 +59,11 @@ def verify_stores(
     """Apply the last scheduled faults, and write this host's inventory. Call it in a child."""
     with contextlib.closing(deployment.open_log(job.scenario, directory.commit_log)) as log:
         last_plan, end_s = _find_job_end(read_newest_payloads(log))
-    host_index, byte_count = deployment.host_index, job.dataset.spec.record_byte_count
+    host_index = deployment.host_index
+    store_format = StoreFormat(job.dataset.spec.record_byte_count, job.has_tile_references)
     open_history = partial(open_idle_history, directory.history, host_index, satellites)
     apply_final_faults(job, directory, satellites, end_s, open_history)
-    write_inventory(
-        directory,
-        host_index,
-        satellites,
-        job.initial_counts,
-        byte_count,
-        job.has_tile_references,
-        last_plan,
-    )
+    write_inventory(directory, host_index, satellites, job.initial_counts, store_format, last_plan)
 
 
 @enter_stage("Verifying the stored tiles")

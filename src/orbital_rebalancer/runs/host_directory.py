@@ -12,13 +12,13 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.jobs.identity import HostOptions, RunIdentity, write_identity
+from orbital_rebalancer.jobs.job_setup import PreparedJob
+from orbital_rebalancer.jobs.outputs import IDENTITY_FILE, require_writable_directory, write_json
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.identity import HostOptions, RunIdentity, write_identity
-from orbital_rebalancer.runs.job_setup import PreparedJob
-from orbital_rebalancer.runs.outputs import IDENTITY_FILE, require_writable_directory, write_json
-from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME
-from orbital_rebalancer.runtime.topology import Deployment
+from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME
+from orbital_rebalancer.runtime.hosts.topology import Deployment
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.transport.credentials import derive_credentials

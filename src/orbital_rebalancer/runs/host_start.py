@@ -11,8 +11,11 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, LimitsChangedError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.start_decision import decide_start
-from orbital_rebalancer.protocol.start_state import (
+from orbital_rebalancer.jobs.identity import RunIdentity
+from orbital_rebalancer.jobs.job_setup import PreparedJob, apply_limits
+from orbital_rebalancer.jobs.outputs import read_json, require_writable_stores
+from orbital_rebalancer.protocol.start.decision import decide_start
+from orbital_rebalancer.protocol.start.state import (
     Adopt,
     Command,
     Decision,
@@ -27,10 +30,12 @@ from orbital_rebalancer.protocol.start_state import (
 )
 from orbital_rebalancer.records.facts import Limits, StoppingLimits
 from orbital_rebalancer.records.log import Continuation, get_stopping_limits, replace_limits
+from orbital_rebalancer.results.log_guard import build_violation, verify_finished_run
+from orbital_rebalancer.results.writer import restore_deleted_models
 from orbital_rebalancer.runs.cluster_run import ProgressCallback, run_cluster
 from orbital_rebalancer.runs.finishing import (
-    hand_over_after_restart,
     publish_host_summary,
+    upload_after_restart,
     write_summary,
 )
 from orbital_rebalancer.runs.host_directory import (
@@ -39,12 +44,7 @@ from orbital_rebalancer.runs.host_directory import (
     remove_unstarted_run,
     store_settings,
 )
-from orbital_rebalancer.runs.identity import RunIdentity
-from orbital_rebalancer.runs.job_setup import PreparedJob, apply_limits
-from orbital_rebalancer.runs.log_guard import build_violation, verify_finished_run
 from orbital_rebalancer.runs.older_charge import append_older_charge
-from orbital_rebalancer.runs.outputs import read_json, require_writable_stores
-from orbital_rebalancer.runs.results import restore_deleted_models
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
 from orbital_rebalancer.runs.stopped_log import (
     POLL_INTERVAL_S,
@@ -52,8 +52,8 @@ from orbital_rebalancer.runs.stopped_log import (
     StoppedLog,
 )
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
-from orbital_rebalancer.runtime.enrollment import request_enrollment, withdraw_enrollment
-from orbital_rebalancer.runtime.position_file import SeenEntry, write_position
+from orbital_rebalancer.runtime.hosts.enrollment import request_enrollment, withdraw_enrollment
+from orbital_rebalancer.runtime.replication.position_file import SeenEntry, write_position
 from orbital_rebalancer.storage.commit_log import LogCorruptError
 
 if TYPE_CHECKING:
@@ -275,7 +275,7 @@ class HostStart:
     def publish_summary(self, limits: StoppingLimits, on_progress: ProgressCallback) -> None:
         log, has_run = self._log, self._provisioning_wall_s is not None
         if log.deployment.host_index > 0:
-            self.hand_over(limits, includes_tensors=self._command.kind == "finish")
+            self.upload_results(limits, includes_tensors=self._command.kind == "finish")
             return
         if not has_run:
             log.verify_log(self._identity.job_id)
@@ -290,16 +290,18 @@ class HostStart:
         self._summary = write_summary(job, self._log, provisioning_wall_s)
         self._reader.forget_damaged_stores()
         if self._position.location == "original":  # Otherwise the original may need them.
-            self._log.delete_handovers()
+            self._log.delete_result_uploads()
 
-    def hand_over(self, limits: StoppingLimits, includes_tensors: bool = True) -> dict[str, Any]:
+    def upload_results(
+        self, limits: StoppingLimits, includes_tensors: bool = True
+    ) -> dict[str, Any]:
         """Host 0 may have missed the last versions, and with --finish runs no launcher."""
         self._log.verify_log(self._identity.job_id)
         job = self._store_job(limits)
         if self._state.storage == "stored":
             if includes_tensors:
-                self._log.hand_over_tensors()
-            hand_over_after_restart(job, self._log)
+                self._log.upload_tensors()
+            upload_after_restart(job, self._log)
         self._summary = publish_host_summary(self._directory, self._log.deployment.host_index)
         return self._summary
 

@@ -4,25 +4,25 @@ import contextlib
 import sys
 from collections.abc import Iterator
 
-from orbital_rebalancer.jobs.manifest import (
+from orbital_rebalancer.jobs.identity import HostOptions
+from orbital_rebalancer.jobs.inputs import Inputs, load_inputs
+from orbital_rebalancer.jobs.snapshot.manifest import (
     Manifest,
     read_manifest,
 )
-from orbital_rebalancer.jobs.originals import (
+from orbital_rebalancer.jobs.snapshot.originals import (
     Relocation,
     has_original_content,
     list_changed_originals,
 )
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.host_directory import has_run
-from orbital_rebalancer.runs.identity import HostOptions
-from orbital_rebalancer.runs.inputs import Inputs, load_inputs
-from orbital_rebalancer.runs.snapshot_recovery import fetch_started_job, restore_snapshot
-from orbital_rebalancer.runs.stored_inputs import (
+from orbital_rebalancer.jobs.stored_inputs import (
     load_stored_inputs,
     refuse_changes,
     require_same_settings,
 )
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.host_directory import has_run
+from orbital_rebalancer.runs.snapshot_recovery import fetch_started_job, restore_snapshot
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths

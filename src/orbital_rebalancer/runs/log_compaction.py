@@ -7,18 +7,18 @@ from functools import partial
 from typing import TYPE_CHECKING, cast
 
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
 from orbital_rebalancer.records.log import Plan, decode_log_record
-from orbital_rebalancer.runs.log_guard import VerifiedChain
+from orbital_rebalancer.results.log_guard import VerifiedChain
 from orbital_rebalancer.runs.stale_gauges import DebitBounds
 from orbital_rebalancer.runs.stale_releases import ReleaseReplay
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.activity import ObserverClock
-from orbital_rebalancer.runtime.control import StopRun
-from orbital_rebalancer.runtime.election import read_newest_entries
-from orbital_rebalancer.runtime.leader_replay import open_leader_snapshot
-from orbital_rebalancer.runtime.plan_faults import PlanFaults
-from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.runtime.faults.plan_faults import PlanFaults
+from orbital_rebalancer.runtime.hosts.control import StopRun
+from orbital_rebalancer.runtime.hosts.election import read_newest_entries
+from orbital_rebalancer.runtime.processes.activity import ObserverClock
+from orbital_rebalancer.runtime.processes.leader_replay import open_leader_snapshot
+from orbital_rebalancer.runtime.processes.tasks import Task
 from orbital_rebalancer.storage.commit_log import CommitLog, LogEntry, LogUnavailableError
 from orbital_rebalancer.storage.log_snapshots import SnapshotFile
 

@@ -8,8 +8,8 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.history import Appended, Elected
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.election import has_job_finished
-from orbital_rebalancer.runtime.history_writer import open_idle_history, truncate_at_holes
+from orbital_rebalancer.runtime.files.history_writer import open_idle_history, truncate_at_holes
+from orbital_rebalancer.runtime.hosts.election import has_job_finished
 from orbital_rebalancer.storage.commit_log import CommitLog, FencedError
 
 

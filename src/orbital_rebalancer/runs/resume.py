@@ -4,18 +4,18 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.protocol.start_decision import decide_start
-from orbital_rebalancer.protocol.start_state import Command, Exit
+from orbital_rebalancer.jobs.identity import STOPPING_KEYS, is_resumable_key, read_identity
+from orbital_rebalancer.jobs.outputs import read_json
+from orbital_rebalancer.protocol.start.decision import decide_start
+from orbital_rebalancer.protocol.start.state import Command, Exit
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.check import build_check_report
+from orbital_rebalancer.results.check import build_check_report
+from orbital_rebalancer.results.status import require_run_directory
 from orbital_rebalancer.runs.host_directory import open_deployment
 from orbital_rebalancer.runs.host_start import read_published_summary
-from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.launch_inputs import open_inputs
-from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.runs.run import ProgressCallback, launch_host
+from orbital_rebalancer.runs.run import ProgressCallback, execute_steps, open_start
 from orbital_rebalancer.runs.start_reader import StartReader
-from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
@@ -50,8 +50,11 @@ def resume_run(
     if summary := find_final_summary(request, directory, secret):
         return summary
     scenario, command, reader = request
-    with open_inputs(scenario, directory, options, secret) as inputs:
-        return launch_host(inputs, run_directory, options, secret, on_progress, command, reader)
+    with (
+        open_inputs(scenario, directory, options, secret) as inputs,
+        open_start(inputs, run_directory, options, secret, command, reader) as start,
+    ):
+        return execute_steps(start, on_progress)
 
 
 def build_request(

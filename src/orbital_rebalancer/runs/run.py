@@ -11,23 +11,23 @@ import msgspec
 
 from orbital_rebalancer.base.engines import Engine, require_supported_log
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
-from orbital_rebalancer.protocol import start_state as steps
-from orbital_rebalancer.protocol.start_state import Command
+from orbital_rebalancer.jobs.identity import HostOptions, read_identity
+from orbital_rebalancer.jobs.inputs import Inputs
+from orbital_rebalancer.jobs.job_setup import prepare_job, store_job
+from orbital_rebalancer.jobs.outputs import require_empty_directory
+from orbital_rebalancer.protocol.start import state as steps
+from orbital_rebalancer.protocol.start.state import Command
 from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.cluster_run import ProgressCallback
 from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
 from orbital_rebalancer.runs.host_start import HostStart
-from orbital_rebalancer.runs.identity import HostOptions, read_identity
-from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.job_setup import prepare_job, store_job
-from orbital_rebalancer.runs.outputs import require_empty_directory
 from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.cluster import bind_host
-from orbital_rebalancer.runtime.control import Progress
-from orbital_rebalancer.runtime.host import must_conserve_memory
-from orbital_rebalancer.runtime.unsynced_files import sync_marked_files
+from orbital_rebalancer.runtime.hosts.cluster import bind_host
+from orbital_rebalancer.runtime.hosts.control import Progress
+from orbital_rebalancer.runtime.hosts.host import must_conserve_memory
+from orbital_rebalancer.runtime.in_process.unsynced_files import sync_marked_files
 from orbital_rebalancer.transport.credentials import read_secret
 
 __all__ = ["HostOptions", "Progress", "ProgressCallback", "launch_host", "run_scenario"]
@@ -60,50 +60,53 @@ def launch_host(
     options: HostOptions,
     secret: str | None,
     on_progress: ProgressCallback = None,
-    command: Command | None = None,
-    reader: StartReader | None = None,
 ) -> dict[str, Any]:
-    """Start or continue one host's part of a run. Only host 0 returns the full summary.
+    """Start or continue one host's part of a run, under the limits of inputs.
 
-    The default command is a `launch` under the limits of inputs.
+    Only host 0 returns the full summary.
     """
     limits = msgspec.structs.asdict(get_stopping_limits(inputs.scenario.training))
-    command, reader = command or Command("launch", limits), reader or StartReader()
-    with _open_start(inputs, run_directory, options, secret, command, reader) as start:
-        while True:
-            match step := start.decide_step():
-                case steps.Create():
-                    start.create_run()
-                case steps.Adopt():
-                    start.adopt_run(step)
-                case steps.CatchUp():
-                    start.catch_up(step.length)
-                case steps.FetchArchive():
-                    start.fetch_archive(step)
-                case steps.Fork():
-                    start.fork_log()
-                case steps.Restore():
-                    start.restore_log()
-                case steps.Reopen() | steps.SetLimits():
-                    start.change_limits(step)
-                case steps.Join():
-                    start.join_job(step.limits, on_progress)
-                case steps.End():
-                    start.end_job(step.limits)
-                case steps.Publish():
-                    start.publish_summary(step.limits, on_progress)
-                case steps.Wait():
-                    start.wait_for_change(step)
-                case steps.HandOver():
-                    return start.hand_over(step.limits)
-                case steps.Exit():
-                    return start.read_summary(step)
-                case steps.Refuse():
-                    raise start.build_error(step)
+    command = Command("launch", limits)
+    with open_start(inputs, run_directory, options, secret, command, StartReader()) as start:
+        return execute_steps(start, on_progress)
+
+
+def execute_steps(start: HostStart, on_progress: ProgressCallback) -> dict[str, Any]:
+    """Execute each step that start decides, until one returns this host's summary."""
+    while True:
+        match step := start.decide_step():
+            case steps.Create():
+                start.create_run()
+            case steps.Adopt():
+                start.adopt_run(step)
+            case steps.CatchUp():
+                start.catch_up(step.length)
+            case steps.FetchArchive():
+                start.fetch_archive(step)
+            case steps.Fork():
+                start.fork_log()
+            case steps.Restore():
+                start.restore_log()
+            case steps.Reopen() | steps.SetLimits():
+                start.change_limits(step)
+            case steps.Join():
+                start.join_job(step.limits, on_progress)
+            case steps.End():
+                start.end_job(step.limits)
+            case steps.Publish():
+                start.publish_summary(step.limits, on_progress)
+            case steps.Wait():
+                start.wait_for_change(step)
+            case steps.UploadResults():
+                return start.upload_results(step.limits)
+            case steps.Exit():
+                return start.read_summary(step)
+            case steps.Refuse():
+                raise start.build_error(step)
 
 
 @contextlib.contextmanager
-def _open_start(
+def open_start(
     inputs: Inputs,
     run_directory: Path,
     options: HostOptions,

@@ -12,10 +12,14 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
-from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
+from orbital_rebalancer.base.processes.parallel import WorkerExitError, call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.jobs.fetching import fetch_snapshot
-from orbital_rebalancer.jobs.manifest import (
+from orbital_rebalancer.jobs.identity import HostOptions, RunIdentity, read_identity
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.job_setup import build_fingerprint, draft_job
+from orbital_rebalancer.jobs.outputs import require_empty_directory
+from orbital_rebalancer.jobs.snapshot.fetching import fetch_snapshot
+from orbital_rebalancer.jobs.snapshot.manifest import (
     FIRST_FORMAT_VERSION,
     DamagedSnapshotError,
     Manifest,
@@ -23,25 +27,21 @@ from orbital_rebalancer.jobs.manifest import (
     read_manifest,
     require_intact_files,
 )
-from orbital_rebalancer.jobs.originals import (
+from orbital_rebalancer.jobs.snapshot.originals import (
     Relocation,
     copy_unchanged_originals,
     shift_path,
 )
-from orbital_rebalancer.jobs.store import FileStore
+from orbital_rebalancer.jobs.snapshot.store import FileStore
+from orbital_rebalancer.jobs.stored_inputs import (
+    list_other_settings,
+)
 from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
-from orbital_rebalancer.runs.identity import HostOptions, RunIdentity, read_identity
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.job_setup import build_fingerprint, draft_job
-from orbital_rebalancer.runs.outputs import require_empty_directory
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S
-from orbital_rebalancer.runs.stored_inputs import (
-    list_other_settings,
-)
-from orbital_rebalancer.runtime.cluster import call_in_child, query_fingerprint
-from orbital_rebalancer.runtime.topology import list_peer_routes
+from orbital_rebalancer.runtime.hosts.cluster import call_in_child, query_fingerprint
+from orbital_rebalancer.runtime.hosts.topology import list_peer_routes
 from orbital_rebalancer.scenario.imports import extend_import_path
 from orbital_rebalancer.scenario.paths import decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
@@ -146,7 +146,7 @@ def _has_originals(scenario: Scenario, directory: RunDirectory) -> bool:
 
     def build_draft() -> None:
         extend_import_path(scenario.import_directories)
-        with contextlib.suppress(InfeasibleError):  # launch_host reports it.
+        with contextlib.suppress(InfeasibleError):  # execute_steps reports it.
             draft_job(load_inputs(scenario), directory.root)
 
     try:
@@ -207,7 +207,7 @@ def _query_genesis(
 
     if len(options.hosts) <= 1 or not scenario.cluster.etcd_endpoints:
         return None
-    # launch_host reports an unusable log, after the errors in the inputs and options.
+    # execute_steps reports an unusable log, after the errors in the inputs and options.
     with (
         contextlib.suppress(InfeasibleError, InputError),
         open_deployment(scenario, options, secret) as deployment,

@@ -9,16 +9,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.records.chain import ChainEntry
 from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.history import Debited
 from orbital_rebalancer.records.log import Commit, Genesis, Plan, decode_log_record
 from orbital_rebalancer.records.log_fold import LogFold
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import list_debiting_satellites, read_debits
-from orbital_rebalancer.runtime.gauge_file import StoredGauge, read_stored_gauges, write_gauges
-from orbital_rebalancer.runtime.history_writer import get_start_id
+from orbital_rebalancer.records.run_files import list_history_files
+from orbital_rebalancer.results.fault_history import list_debiting_satellites, read_debits
+from orbital_rebalancer.runtime.files.gauge_file import (
+    StoredGauge,
+    read_stored_gauges,
+    write_gauges,
+)
+from orbital_rebalancer.runtime.files.history_writer import get_start_id
 
 
 class DebitBounds(LogFold):

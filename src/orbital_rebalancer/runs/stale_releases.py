@@ -12,12 +12,12 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, Ranges
 from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.checker.inventory import start_verification
-from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
-from orbital_rebalancer.checker.tile_set import TileSet
+from orbital_rebalancer.checker.tiles.inventory import start_verification
+from orbital_rebalancer.checker.tiles.stores import DirectoryFiles, StoreFormat, verify_store
+from orbital_rebalancer.checker.tiles.tile_set import TileSet
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.retention import find_new_owners, list_intervals
 from orbital_rebalancer.records.chain import ChainEntry, ChainResolver
 from orbital_rebalancer.records.facts import Fact
 from orbital_rebalancer.records.log import (
@@ -30,10 +30,10 @@ from orbital_rebalancer.records.log import (
     Succession,
 )
 from orbital_rebalancer.records.log_fold import LogFold
-from orbital_rebalancer.runs.fault_history import read_injected_faults, read_undamaged_tiles
+from orbital_rebalancer.results.fault_history import read_injected_faults, read_undamaged_tiles
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.cluster import wait_for_result
-from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.runtime.hosts.cluster import wait_for_result
+from orbital_rebalancer.runtime.processes.tasks import Task
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS
 
 
@@ -64,15 +64,18 @@ class ReleaseReplay(LogFold):
                 self.committed = self.committed.apply_change_of_leader(record)
 
 
+def _get_store_format(job: Job) -> StoreFormat:
+    return StoreFormat(job.dataset.spec.record_byte_count, job.has_tile_references)
+
+
 def list_intact_tiles(job: Job, satellite: int, directory: Path) -> Ranges:
     """Return the intact tiles of satellite's store in directory, without changing it."""
     pieces, _ = verify_store(
         DirectoryFiles(directory),
         job.initial_ranges[satellite],
         job.class_offsets,
-        job.dataset.spec.record_byte_count,
+        _get_store_format(job),
         None,
-        has_references=job.has_tile_references,
     )
     return merge_ranges(piece[:2] for piece in pieces)
 
@@ -118,14 +121,8 @@ def _list_copied_tiles(log: StoppedLog, replay: ReleaseReplay) -> dict[int, Rang
 
 def _list_absent_tiles(job: Job, log: StoppedLog, expected: dict[int, Ranges]) -> Ranges:
     selections = [TileSet(expected.get(owner, [])) for owner in range(len(job.initial_counts))]
-    byte_count = job.dataset.spec.record_byte_count
     with start_verification(
-        log.directory,
-        log.satellites,
-        job.initial_counts,
-        byte_count,
-        job.has_tile_references,
-        selections,
+        log.directory, log.satellites, job.initial_counts, _get_store_format(job), selections
     ) as await_inventory:
         stores = await_inventory().stores
     return merge_ranges(

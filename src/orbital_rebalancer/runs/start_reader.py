@@ -8,25 +8,29 @@ import msgspec
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
-from orbital_rebalancer.checker import run_files
-from orbital_rebalancer.protocol.start_decision import decide_start
-from orbital_rebalancer.protocol.start_state import Command, Exit, LogState, Position
+from orbital_rebalancer.jobs.fingerprint import hash_value
+from orbital_rebalancer.jobs.identity import RunIdentity
+from orbital_rebalancer.jobs.location import find_location
+from orbital_rebalancer.jobs.outputs import read_json
+from orbital_rebalancer.protocol.start.decision import decide_start
+from orbital_rebalancer.protocol.start.state import Command, Exit, LogState, Position
+from orbital_rebalancer.records import run_files
 from orbital_rebalancer.records.log import Genesis, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.log_head import LogHead, hash_payload
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
-from orbital_rebalancer.runs.fingerprint import hash_value
-from orbital_rebalancer.runs.identity import RunIdentity
-from orbital_rebalancer.runs.location import find_location
-from orbital_rebalancer.runs.log_guard import build_violation, raise_entry_violation
-from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
-from orbital_rebalancer.runs.log_summary import summarize_log
-from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.results.log_guard import build_violation, raise_entry_violation
+from orbital_rebalancer.results.log_reader import LoggedVersion, LogReader
+from orbital_rebalancer.results.log_summary import summarize_log
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
-from orbital_rebalancer.runtime.election import is_reopening
-from orbital_rebalancer.runtime.enrollment import grant_enrollments, request_enrollment
-from orbital_rebalancer.runtime.position_file import SeenEntry, read_position, write_position
+from orbital_rebalancer.runtime.hosts.election import is_reopening
+from orbital_rebalancer.runtime.hosts.enrollment import grant_enrollments, request_enrollment
+from orbital_rebalancer.runtime.replication.position_file import (
+    SeenEntry,
+    read_position,
+    write_position,
+)
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.commit_log import LogCorruptError, read_log_head
 from orbital_rebalancer.storage.tensor_store import TensorStore

@@ -29,9 +29,8 @@ from orbital_rebalancer.records.log import Continuation, Finish, FinishStatus
 from orbital_rebalancer.records.log_fold import LogFold
 from orbital_rebalancer.records.log_head import LogHead, hash_payload
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
-from orbital_rebalancer.runs.host_directory import remove_summary
-from orbital_rebalancer.runs.log_guard import (
+from orbital_rebalancer.results.etcd_snapshot import SnapshotDirectory
+from orbital_rebalancer.results.log_guard import (
     VerifiedChain,
     build_violation,
     collect_evidence,
@@ -39,20 +38,27 @@ from orbital_rebalancer.runs.log_guard import (
     read_stored_payloads,
     verify_log,
 )
-from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
+from orbital_rebalancer.results.log_reader import LogReader
+from orbital_rebalancer.results.log_summary import LogSummary, summarize_log
+from orbital_rebalancer.runs.host_directory import remove_summary
 from orbital_rebalancer.runs.stale_gauges import DebitBounds, discard_stale_gauges
-from orbital_rebalancer.runtime.cluster import call_in_child
-from orbital_rebalancer.runtime.election import has_job_finished
-from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
-from orbital_rebalancer.runtime.history_writer import (
+from orbital_rebalancer.runtime.files.history_writer import (
     HistoryWriter,
     open_idle_history,
     truncate_at_holes,
 )
-from orbital_rebalancer.runtime.mirror import add_mirror
-from orbital_rebalancer.runtime.tensor_replication import collect_handover, write_host_handover
-from orbital_rebalancer.runtime.topology import Deployment
+from orbital_rebalancer.runtime.hosts.cluster import call_in_child
+from orbital_rebalancer.runtime.hosts.election import has_job_finished
+from orbital_rebalancer.runtime.hosts.topology import Deployment
+from orbital_rebalancer.runtime.replication.history_upload import (
+    collect_history_uploads,
+    delete_result_uploads,
+)
+from orbital_rebalancer.runtime.replication.mirror import add_mirror
+from orbital_rebalancer.runtime.replication.tensor_replication import (
+    collect_result_upload,
+    write_host_upload,
+)
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog, FencedError, LogCorruptError
 from orbital_rebalancer.storage.log_snapshots import EntryReader, SnapshotFile
@@ -213,7 +219,7 @@ class StoppedLog:
             from orbital_rebalancer.storage.run_registry import archive_run
 
             if archive_run(log, self.deployment.run_name, head) and self.host_count > 1:
-                delete_handovers(self.deployment, self.scenario)
+                delete_result_uploads(self.deployment, self.scenario)
 
         self.use_log(archive_log)
 
@@ -222,26 +228,26 @@ class StoppedLog:
 
         def copy_run(log: CommitLog) -> None:
             self._copy_entries(log)
-            collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
+            collect_result_upload(
+                self.deployment, self.scenario, TensorStore(self.directory.tensors)
+            )
             self.directory.history.mkdir(exist_ok=True)
             length = log.get_length()
-            collect_history_handovers(self.deployment, self.scenario, self.directory, length)
+            collect_history_uploads(self.deployment, self.scenario, self.directory, length)
 
         if self.is_on_etcd:
             self.use_log(copy_run)
 
-    def delete_handovers(self) -> None:
+    def delete_result_uploads(self) -> None:
         if self.host_count > 1:
-            self.use_log(lambda _: delete_handovers(self.deployment, self.scenario))
+            self.use_log(lambda _: delete_result_uploads(self.deployment, self.scenario))
 
     @enter_stage("Leaving the models in etcd for host 0")
-    def hand_over_tensors(self) -> None:
+    def upload_tensors(self) -> None:
         """Leave this host's newest tensor files in etcd, or print how to copy them."""
         store = TensorStore(self.directory.tensors)
         try:
-            self.use_log(
-                lambda log: write_host_handover(self.deployment, self.scenario, log, store)
-            )
+            self.use_log(lambda log: write_host_upload(self.deployment, self.scenario, log, store))
         except InfeasibleError as error:
             print(f"Copy the files in {store.directory} to host 0: {error}", file=sys.stderr)
 
@@ -258,12 +264,12 @@ class StoppedLog:
         )
 
     @enter_stage("Waiting for the resulting model from another host")
-    def _wait_for_model(self, summary: LogSummary, handover_directory: Path) -> None:
-        """Raise InputError unless this host has the model of summary, or a handover brings it."""
-        settings, handovers = self.scenario.cluster, TensorStore(handover_directory)
+    def _wait_for_model(self, summary: LogSummary, result_upload_directory: Path) -> None:
+        """Raise InputError unless this host has the model of summary, or another uploads it."""
+        settings, result_uploads = self.scenario.cluster, TensorStore(result_upload_directory)
         timeout_s = REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s
         deadline_s = time.monotonic() + min(timeout_s, settings.stall_timeout_s)
-        while not self.has_resulting_model(summary, handovers):
+        while not self.has_resulting_model(summary, result_uploads):
             if time.monotonic() > deadline_s:
                 path = self.directory.tensors / summary.select_model_state().files.model
                 raise InputError(
@@ -271,7 +277,9 @@ class StoppedLog:
                     "the other hosts, and then repeat this command."
                 )
             time.sleep(POLL_INTERVAL_S)
-            self.use_log(lambda _: collect_handover(self.deployment, self.scenario, handovers))
+            self.use_log(
+                lambda _: collect_result_upload(self.deployment, self.scenario, result_uploads)
+            )
 
     def _prepare_finish(self, status: FinishStatus, reason: str) -> tuple[Finish, int]:
         """Return the Finish of the current log and its index. No file of the directory changes.
@@ -299,7 +307,7 @@ class StoppedLog:
             return
         remove_summary(self.directory)  # A backup can have one although the log is open.
         if self.host_count > 1 and self.use_log(lambda log: log.get_length() == index):
-            self.copy_from_etcd()  # A handed-over inventory is valid only at this length.
+            self.copy_from_etcd()  # An uploaded inventory is valid only at this length.
         if not (self.append_record(finish, index) or self.use_log(has_job_finished)):
             raise self._build_leader_error()
 

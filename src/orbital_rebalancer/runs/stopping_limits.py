@@ -8,14 +8,14 @@ import msgspec
 
 from orbital_rebalancer.compat.reading.bundle_loads import build_older_charge, list_older_loads
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.protocol.limits import find_required_gauges, validate_limits
+from orbital_rebalancer.protocol.ground.limits import find_required_gauges, validate_limits
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import StoppingLimits
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.store import Gauge
-from orbital_rebalancer.runs.fault_history import read_loads
+from orbital_rebalancer.results.fault_history import read_loads
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.gauge_file import read_gauges
+from orbital_rebalancer.runtime.files.gauge_file import read_gauges
 
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog

@@ -1,1 +1,1 @@
-"""Launcher, processes, election and fault injection."""
+"""Executes the state machines on real processes, sockets and files."""

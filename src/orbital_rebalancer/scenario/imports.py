@@ -12,8 +12,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.descriptors import identify_text_files
 from orbital_rebalancer.base.errors import InputError, UserCodeError
+from orbital_rebalancer.base.processes.descriptors import identify_text_files
 
 BUILTIN_POLICY_PREFIXES = ("fraction:", "floor:", "table:")
 
@@ -68,9 +68,10 @@ def import_object(import_path: str, key: str) -> Any:
     try:
         value = pkgutil.resolve_name(import_path)
     except (Exception, SystemExit) as error:
-        raise InputError(
-            f"{key} = {import_path!r}: cannot import it: {type(error).__name__}: {error}"
-        ) from error
+        message = f"{key} = {import_path!r}: cannot import it: {type(error).__name__}: {error}"
+        if module_name.endswith(".py"):
+            message += f". Name the module without .py: {Path(module_name).stem}:{object_name}"
+        raise InputError(message) from error
     identify_text_files()
     return value
 

@@ -105,7 +105,7 @@ def suggest_key(name: str) -> str:
         return f" Did you mean {nearest!r}?"
     if fields := [key.rpartition(".")[2] for key in get_keys() if key.startswith(f"{section}.")]:
         return f" The keys of [{section}] are {', '.join(fields)}."
-    return " docs/scenario.md lists the keys."
+    return " docs/reference/scenario.md lists the keys."
 
 
 def describe_type(key: Key) -> str:

@@ -1,7 +1,4 @@
-"""Text generated from the schema: the commented scenario of `init` and docs/scenario.md.
-
-Regenerate the page with: python -m orbital_rebalancer.scenario.reference > docs/scenario.md
-"""
+"""Text generated from the schema: the scenario of `init`, and docs/reference/scenario.md."""
 
 import inspect
 import itertools
@@ -15,24 +12,21 @@ from orbital_rebalancer.scenario.keys import Key, describe_type, get_keys, get_v
 from orbital_rebalancer.scenario.schema import Scenario
 
 _INTRODUCTION = """\
-# Scenario reference
+# Scenario keys
 
-A scenario is a UTF-8 TOML file. Every key has a default, so a file holds only what differs.
-`orbital-rebalancer init` writes a commented one, and `examples/orbit.toml` is the reference
-scenario. This page is generated from the schema with
-`python -m orbital_rebalancer.scenario.reference > docs/scenario.md`.
+A scenario is a TOML file. Every key has a default, so a file needs only the keys that differ.
+`orbital-rebalancer init` writes a file with all of them. The defaults describe 600 satellites.
+A command without a file uses a smaller, built-in scenario.
 
-- An unknown key, a value out of range, `nan` and `inf` are errors (exit status 2).
-- Relative paths resolve against the scenario's directory. See the [table forms](data.md#tables).
-- `reserve_wh <= initial_wh <= battery_wh` and `min_rate_bps <= max_rate_bps` must hold.
-- A scenario has at most 100,000 satellites.
+An unknown key or a value out of range is an error. A relative path in the file is relative to the
+file's directory. [Input formats](input-formats.md) describes the files that keys can name.
 
 ## Overrides and variants
 
-`--set section.key=value` overrides one key. The value is TOML, or else a plain string. A relative
-path resolves against the working directory, and an empty value unsets an optional key.
+`--set section.key=value` changes one key for one command. The value is read as TOML, or else as a
+plain string. An empty value unsets an optional key. A path is relative to the working directory.
 
-A `[variants.NAME]` table is a named set of overrides. `--variant NAME` applies it, and `compare`
+A *variant* is a named set of changes in the file. `--variant NAME` applies it, and `compare`
 accepts its name in place of a policy.
 
 ```toml
@@ -41,8 +35,10 @@ planner.policy = "none"
 training.sampler = "uniform"
 ```
 
-Later sources win: the defaults, the file, each `--variant`, each `--set`, then `--policy` and
-`--seed`.
+If a key is set several times, the last of these wins: the file, each `--variant`, each `--set`,
+and then `--policy` and `--seed`.
+
+<!-- `make docs` generates this whole page from src/orbital_rebalancer/scenario. -->
 """
 
 _VARIANT_EXAMPLE = """\
@@ -85,7 +81,7 @@ def format_template(scenario: Scenario) -> str:
 
 
 def format_reference() -> str:
-    """Return the text of docs/scenario.md."""
+    """Return the text of docs/reference/scenario.md."""
     lines = [_INTRODUCTION]
     for section, summary, keys in _list_sections():
         lines += [f"## `[{section}]`\n\n{summary}\n" if section else "## Top level\n"]

@@ -1,6 +1,6 @@
 """The scenario's keys, with their defaults, ranges and descriptions.
 
-docs/scenario.md and the output of `init` are generated from these definitions.
+docs/reference/scenario.md and the output of `init` are generated from these definitions.
 """
 
 from datetime import datetime

@@ -1,4 +1,4 @@
-"""The reader and writer behind every table. docs/data.md lists the accepted forms."""
+"""Reads and writes every table. docs/reference/input-formats.md lists the accepted forms."""
 
 import contextlib
 import csv
@@ -362,7 +362,10 @@ def read_text(path: Path | str, max_bytes: int = MAX_TABLE_BYTES) -> str:
             raise InputError(
                 f"{path}: {suffix} files are not supported here. Save it as text; a table as CSV."
             ) from error
-        raise InputError(f"{path}: not UTF-8 text (byte {error.start}). Save as UTF-8.") from error
+        advice = ', which Excel calls "CSV UTF-8"' if suffix == ".csv" else ""
+        raise InputError(
+            f"{path}: not UTF-8 text (byte {error.start}). Save as UTF-8{advice}."
+        ) from error
 
 
 def read_table(

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
-from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.base.processes.parallel import start_map
 from orbital_rebalancer.simulation.results import SeedResult, run_seed
 from orbital_rebalancer.simulation.starts.seed import FIRST_START_SEED, StartResult, run_start_seed
 from orbital_rebalancer.simulation.world_simulator import FIRST_WORLD_SEED

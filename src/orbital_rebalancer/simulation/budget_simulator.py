@@ -1,6 +1,6 @@
 """A seeded run in orbit under training.energy_budget_wh, which may be extended once."""
 
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import (

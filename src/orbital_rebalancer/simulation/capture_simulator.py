@@ -1,6 +1,6 @@
 """The orbit seeds with satellites that capture their tiles while the faults strike."""
 
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.simulation.orbit_jobs import (
     ORBIT_OVERRIDES,
     RotatingPlanner,
@@ -27,6 +27,14 @@ class CaptureSimulation(OrbitSimulation):
             self._settings += (("data.storage_bytes", storage_bytes),)
         self._is_led_by_ground = seed % 3 == 0 and "ground.rate_bps" not in ORBIT_OVERRIDES[index]
         super().__init__(seed, settings=self._settings)
+
+    def run(self) -> None:
+        """Also assert that the archive could restore every tile of the committed chain."""
+        super().run()
+        committed, data = self.coordinators[-1].leader.committed, self.job.scenario.data
+        if committed.has_archive:
+            tile_counts = committed.ownership.counts.sum(axis=(0, 2))
+            assert tile_counts.max() * data.tile_bytes <= data.storage_bytes, f"{tile_counts=}"
 
     def _build_planner(self) -> EpochPlanner:
         self._rotating_planner = RotatingPlanner(self._job_index, self.rng, self._is_led_by_ground)

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.facts import Fact

@@ -124,7 +124,7 @@ class InProcessCluster(InProcessLoop):
         state = recover_saved_state(store, self._volatile_states.get(satellite))
         machine = build_satellite_machine(config, state.account)
         node, count = self._nodes[satellite], len(self._nodes)
-        executor = SatelliteExecutor(machine, store, node, satellite, count, job.has_faults)
+        executor = SatelliteExecutor(machine, store, node, count, job.has_faults)
         if must_load_role(job, state):
             executor.load_role(state.parts)
         return executor

@@ -12,8 +12,8 @@ from orbital_rebalancer.execution.bit_flips import FlipSchedule
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.log import Commit, Finish, Plan, decode_log_record
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.simulation.jobs import ShuttlePolicy, build_custom_job
@@ -22,6 +22,8 @@ from orbital_rebalancer.simulation.simulator import Simulation
 from orbital_rebalancer.simulation.world_simulator import WEAK_BATTERY, WorldSimulation
 
 FEDBUFF_SEEDS = range(13_000_000, 14_000_000)
+FIRST_FULL_BUFFER_SEED = 13_500_000
+"""From this seed on, the buffer is as large as the fleet, so one absent satellite shrinks it."""
 FAULT_EPOCH_COUNT = 40
 RECOVERY_EPOCH_COUNT = 400
 MOVING_S = 400.0
@@ -70,8 +72,11 @@ class TimedShuttlePolicy(ShuttlePolicy):
 
 
 @cache
-def build_fedbuff_job(index: int) -> Job:
-    return build_custom_job(COMMON_OVERRIDES | {"seed": index} | FEDBUFF_OVERRIDES[index])
+def build_fedbuff_job(index: int, has_full_buffer: bool = False) -> Job:
+    overrides = COMMON_OVERRIDES | {"seed": index} | FEDBUFF_OVERRIDES[index]
+    if has_full_buffer:
+        overrides["training.buffer_size"] = build_fedbuff_job(index).world.satellite_count
+    return build_custom_job(overrides)
 
 
 class FedBuffSimulation(WorldSimulation):
@@ -79,7 +84,8 @@ class FedBuffSimulation(WorldSimulation):
 
     def __init__(self, seed: int) -> None:
         self._job_index = seed % len(FEDBUFF_OVERRIDES)
-        Simulation.__init__(self, seed, build_fedbuff_job(self._job_index), ORBIT_FAULT_RATES)
+        job = build_fedbuff_job(self._job_index, seed >= FIRST_FULL_BUFFER_SEED)
+        Simulation.__init__(self, seed, job, ORBIT_FAULT_RATES)
         self._start_schedule()
         self.has_barrier, self._flips = True, FlipSchedule(self.job.faults)
         self._fault_end_s = max((fault.end_s for fault in self.job.faults), default=0.0)
@@ -134,7 +140,7 @@ class FedBuffSimulation(WorldSimulation):
         self._has_finished = True
 
 
-def count_fedbuff_features(payloads: Iterable[bytes]) -> Counter[str]:
+def count_fedbuff_features(payloads: Iterable[bytes], buffer_size: int) -> Counter[str]:
     counts = Counter[str]()
     for record in map(decode_log_record, payloads):
         if isinstance(record, Plan) and (exchange := record.schedule.exchange):
@@ -142,6 +148,7 @@ def count_fedbuff_features(payloads: Iterable[bytes]) -> Counter[str]:
             counts["fedbuff.continued_uplinks"] += int((exchange.sessions["first_byte"] > 0).sum())
             counts["fedbuff.long_trainings"] += int((ends_s > record.schedule.deadline_s).sum())
         elif isinstance(record, Commit) and (outcome := record.exchange):
+            counts["fedbuff.smaller_steps"] += 0 < len(outcome.applied) < buffer_size
             counts["fedbuff.stale_updates"] += sum(row[2] > 0 for row in outcome.applied)
             counts.update(f"fedbuff.discards.{row[2]}" for row in outcome.discards)
     return counts

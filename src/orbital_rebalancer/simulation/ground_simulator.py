@@ -6,11 +6,19 @@ from typing import Any
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.ground.choice import add_ground_site
-from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.simulation.jobs import build_custom_job
 from orbital_rebalancer.simulation.simulator import FAULT_STEP_COUNT, Simulation
 
 GROUND_SEEDS = range(14_000_000, 15_000_000)
+FIRST_RESTORING_SEED = 14_500_000
+RESTORING_OVERRIDES: dict[str, Any] = {
+    "training.objective": "accuracy",
+    "training.horizon_s": 20_000,
+    "ground.archive": True,
+    "ground.uplink_rate_bps": 1e9,
+}
+"""From that seed on, a job has a fixed duration, so it must restore its tiles while it trains."""
 FAULT_EPOCH_COUNT = 24
 """Most epochs have no plan for the satellites, so the faults last longer than in other seeds."""
 RECOVERY_S = 4000.0
@@ -47,8 +55,9 @@ GROUND_OVERRIDES: tuple[dict[str, Any], ...] = (
 
 
 @cache
-def build_ground_job(index: int) -> Job:
-    return build_custom_ground_job({"seed": index} | GROUND_OVERRIDES[index])
+def build_ground_job(index: int, restores_tiles: bool = False) -> Job:
+    overrides = GROUND_OVERRIDES[index] | (RESTORING_OVERRIDES if restores_tiles else {})
+    return build_custom_ground_job({"seed": index} | overrides)
 
 
 def build_custom_ground_job(overrides: dict[str, Any]) -> Job:
@@ -60,7 +69,8 @@ class GroundSimulation(Simulation):
     """After the faults, the ground must take over further tiles, and then train a version."""
 
     def __init__(self, seed: int) -> None:
-        super().__init__(seed, build_ground_job(seed % len(GROUND_OVERRIDES)))
+        self._restores_tiles = seed >= FIRST_RESTORING_SEED
+        super().__init__(seed, build_ground_job(seed % len(GROUND_OVERRIDES), self._restores_tiles))
         self._recovering: CommittedState | None = None
         self._supplied: CommittedState | None = None
 
@@ -78,6 +88,9 @@ class GroundSimulation(Simulation):
             self._supplied = self._supplied or committed
         assert committed.time_s < first.time_s + RECOVERY_S, (
             f"no recovery by epoch {committed.epoch}: the ground owns "
-            f"{committed.ownership.ground_counts.tolist()} at version {committed.model_version}"
+            f"{committed.ownership.ground_counts.tolist()} at version {committed.model_version}, "
+            f"and {committed.restorable_counts.sum()} tiles await their restoration"
         )
+        if self._restores_tiles and committed.restorable_counts.any():
+            return False
         return self._supplied is not None and committed.model_version > self._supplied.model_version

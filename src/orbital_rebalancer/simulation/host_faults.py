@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from orbital_rebalancer.runtime.activity import TICK_S
+from orbital_rebalancer.runtime.processes.activity import TICK_S
 from orbital_rebalancer.simulation.__main__ import parse_seed_range
 from orbital_rebalancer.simulation.hosts import HostSimulation, SimulatedHost
 

@@ -8,14 +8,14 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from random import Random
 
-from orbital_rebalancer.runtime.activity import TICK_S
-from orbital_rebalancer.runtime.control import Heartbeat, HostStatus
-from orbital_rebalancer.runtime.heartbeats import STOPPED_TIMEOUT_SHARE, HeartbeatMonitor
-from orbital_rebalancer.runtime.host_health import HostHealth
-from orbital_rebalancer.runtime.process_health import ProcessState, StallTimer
-from orbital_rebalancer.runtime.quorum import has_majority
-from orbital_rebalancer.runtime.takeover import LeaderState, TakeoverRule
-from orbital_rebalancer.runtime.waits import Wait, WaitState, WaitTimer
+from orbital_rebalancer.runtime.hosts.control import Heartbeat, HostStatus
+from orbital_rebalancer.runtime.hosts.heartbeats import STOPPED_TIMEOUT_SHARE, HeartbeatMonitor
+from orbital_rebalancer.runtime.hosts.host_health import HostHealth
+from orbital_rebalancer.runtime.hosts.quorum import has_majority
+from orbital_rebalancer.runtime.hosts.takeover import LeaderState, TakeoverRule
+from orbital_rebalancer.runtime.processes.activity import TICK_S
+from orbital_rebalancer.runtime.processes.process_health import ProcessState, StallTimer
+from orbital_rebalancer.runtime.processes.waits import Wait, WaitState, WaitTimer
 from orbital_rebalancer.scenario.schema import ClusterSettings
 from orbital_rebalancer.storage.commit_log import Leadership
 

@@ -18,7 +18,7 @@ from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import Scenario

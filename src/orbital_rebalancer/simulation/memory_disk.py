@@ -8,7 +8,7 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
-from orbital_rebalancer.runtime.disk_faults import corrupt_directory
+from orbital_rebalancer.runtime.faults.disk_faults import corrupt_directory
 
 
 @dataclass

@@ -6,7 +6,7 @@ from itertools import islice
 
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
-from orbital_rebalancer.protocol.energy_meter import EnergyMeter
+from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.history import Appended, Debited, Elected, HistoryEvent, LoadDebited
 

@@ -3,43 +3,102 @@
 import pickle
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from random import Random
+from typing import Any, Protocol
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.effects import (
+    AttemptConditions,
+    FaultTimeline,
+)
 from orbital_rebalancer.protocol.fedbuff.satellite import build_satellite_machine
-from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.leader import Leader
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
+from orbital_rebalancer.protocol.ground.leader import Leader
+from orbital_rebalancer.protocol.leading.attempt import ConflictError
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     CallMessage,
+    Conflict,
+    DeliveryFailure,
+    NodeDown,
     Notification,
+    Tag,
     Tick,
+    TickDone,
     Timeout,
 )
-from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent, SegmentSynced
+from orbital_rebalancer.records.history import (
+    DiskDamaged,
+    HistoryEvent,
+    SegmentSynced,
+)
+from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
+from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
+from orbital_rebalancer.simulation.network import Network
 from orbital_rebalancer.simulation.removal_audit import RemovalAudit
+from orbital_rebalancer.simulation.tile_locator import TileLocator
 from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
 from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES
-
-if TYPE_CHECKING:
-    from orbital_rebalancer.simulation.simulator import Simulation
+from orbital_rebalancer.storage.memory_log import MemoryLog
 
 
 class SimulatedCrashError(Exception):
     """Unwinds a node at the point where it dies."""
 
 
+class NodeEnvironment(Protocol):
+    """What a node uses of its Simulation, which documents each member."""
+
+    job: Job
+    rng: Random
+    network: Network
+    log: MemoryLog
+    tensors: MemoryTensors
+    tile_locator: TileLocator
+    satellites: list["SimulatedSatellite"]
+    has_barrier: bool
+
+    def record_event(self, event: HistoryEvent) -> None: ...
+
+    def draw_fault(self, kind: str) -> bool: ...
+
+    def crash_node(self, node: "SimulatedNode") -> None: ...
+
+    def send_frame(self, source: int, target: int, frame: bytes) -> None: ...
+
+    def notify_coordinators(
+        self, notification: DeliveryFailure | Conflict | NodeDown | TickDone
+    ) -> None: ...
+
+    def build_leader_config(self, slot: int) -> LeaderConfig: ...
+
+    def build_gate(self, tag: Tag, satellite: int | None) -> FaultGate: ...
+
+    def build_timeline(self) -> FaultTimeline: ...
+
+    def is_obsolete(self, tag: Tag) -> bool: ...
+
+    def find_down_satellites(self) -> set[int]: ...
+
+    def begin_attempt(
+        self, effect: effects.BeginAttempt | effects.AdvanceClock
+    ) -> AttemptConditions: ...
+
+    def handle_finish(self, finish: Finish) -> None: ...
+
+
 class SimulatedNode:
     """What both kinds of node share: they implement Environment."""
 
-    def __init__(self, simulation: "Simulation", endpoint: int) -> None:
+    def __init__(self, simulation: NodeEnvironment, endpoint: int) -> None:
         self.simulation = simulation
         self.endpoint = endpoint
         self.is_alive = False
@@ -71,7 +130,7 @@ class SimulatedNode:
 class SimulatedSatellite(SimulatedNode):
     """The production machine, executor and store on a MemoryDisk."""
 
-    def __init__(self, simulation: "Simulation", satellite: int) -> None:
+    def __init__(self, simulation: NodeEnvironment, satellite: int) -> None:
         super().__init__(simulation, satellite)
         self.disk: MemoryDisk = MemoryDisk(
             simulation.rng,
@@ -122,7 +181,7 @@ class SimulatedSatellite(SimulatedNode):
         )
         machine = build_satellite_machine(config, store.account)
         self._executor = SatelliteExecutor(
-            machine, store, self, satellite, job.world.satellite_count, self.simulation.has_barrier
+            machine, store, self, job.world.satellite_count, self.simulation.has_barrier
         )
         self.is_alive, self.is_paused = True, False
 
@@ -167,7 +226,7 @@ class SimulatedCoordinator(SimulatedNode):
     It starts from a snapshot of half of the log.
     """
 
-    def __init__(self, simulation: "Simulation", slot: int) -> None:
+    def __init__(self, simulation: NodeEnvironment, slot: int) -> None:
         job, log = simulation.job, simulation.log
         super().__init__(simulation, job.world.satellite_count + slot)
         term = log.acquire_term(log.get_leadership().term, str(slot))

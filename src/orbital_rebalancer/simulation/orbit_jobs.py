@@ -12,7 +12,7 @@ from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.planner_state import decode_state
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -123,13 +123,14 @@ def _skip_searches(snapshot: PlannerInput, leader: int) -> PlannerInput:
     """Keep the strategy and the leader. The searches take a fifth of a seed's time."""
     state = decode_state(snapshot)
     state.path = replace(state.path, starts_s=(0.0,), leaders=(leader,), expiry_s=math.inf)
+    state.path = replace(state.path, search_s=None)  # No search has returned this path.
     if state.pending_decision is None:
         state.review_s = state.review_progress = math.inf
     return replace(snapshot, planner_state=state.to_bytes())
 
 
 class RotatingPlanner:
-    """Adds standbys, handovers and ground-led epochs to the production planner's schedules."""
+    """Adds standbys, leadership transfers and ground-led epochs to the planner's schedules."""
 
     def __init__(
         self,
@@ -139,7 +140,7 @@ class RotatingPlanner:
         review_probability: float = 0.2,
     ) -> None:
         self._job_index, self._seed = job_index, rng.getrandbits(32)
-        self._handover_probability = rng.choice([0, 0.15, 0.4])
+        self._leadership_transfer_probability = rng.choice([0, 0.15, 0.4])
         self._ground_probability = 1 if is_led_by_ground else rng.choice([0, 0.5])
         self._reviews_strategy = rng.random() < review_probability
         self.settings: Settings = ()
@@ -159,7 +160,7 @@ class RotatingPlanner:
             return schedule
         if snapshot.leader is None:
             return replace(schedule, successor=rng.randrange(len(snapshot.silent)))
-        if rng.random() < self._handover_probability and not self.is_settling:
+        if rng.random() < self._leadership_transfer_probability and not self.is_settling:
             nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
             return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
         members = schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST].tolist()

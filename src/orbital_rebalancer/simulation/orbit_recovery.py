@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from orbital_rebalancer.base.ranges import intersect_ranges, subtract_ranges
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.retention import list_intervals
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.simulation.nodes import SimulatedSatellite
 
 

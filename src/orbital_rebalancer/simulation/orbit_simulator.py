@@ -7,8 +7,8 @@ import numpy as np
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt, FaultTimeline
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.schedule import Schedule

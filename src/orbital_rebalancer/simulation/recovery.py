@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 
 RECOVERY_EPOCH_COUNT = 30
 """Fault-free epochs with a path from the ground in which a satellite must recover."""

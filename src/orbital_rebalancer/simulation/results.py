@@ -12,7 +12,7 @@ from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
-from orbital_rebalancer.records.transfers import get_spans
+from orbital_rebalancer.records.scheduled_transfers import get_spans
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, BudgetSimulation
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS, CaptureSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
@@ -96,16 +96,15 @@ def run_seed(seed: int) -> SeedResult:
     stores = {node.endpoint: node.disk.copy_files() for node in simulation.satellites}
     world, contacts = job.build_world_record(), job.world.contacts.rows
     tensors = simulation.tensors.archive
-    files = split_history(events)
-    check = check_history(
-        job.scenario, entries, log.read_terms(), files, world, contacts, stores, tensors
-    )
+    terms, files = log.read_terms(), split_history(events)
+    check = check_history(job.scenario, entries, terms, files, world, contacts, stores, tensors)
     coverage = _count_coverage(simulation)
     if seed >= FIRST_ORBIT_SEED:
         features = list_orbit_features((entry.payload for entry in entries), events)
         coverage.update(f"seeds.{feature}" for feature in features)
     if job.scenario.training.is_asynchronous:
-        coverage += count_fedbuff_features(entry.payload for entry in entries)
+        buffer_size = job.scenario.training.get_buffer_size(len(stores))
+        coverage += count_fedbuff_features((entry.payload for entry in entries), buffer_size)
     coverage["examined_events"] = check.event_count
     digest = hashlib.sha256(encode([entries, events, stores])).hexdigest()
     return SeedResult(seed, error, check, coverage, digest)

@@ -18,8 +18,8 @@ from orbital_rebalancer.protocol.effects import (
     BeginAttempt,
     FaultTimeline,
 )
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,

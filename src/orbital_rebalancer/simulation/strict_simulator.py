@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.simulation.orbit_jobs import ORBIT_OVERRIDES, RotatingPlanner
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
 

@@ -6,7 +6,7 @@ from typing import Any
 from orbital_rebalancer.execution.bit_flips import FlipSchedule
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
-from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.scenario.faults import DEGRADING_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.simulation.orbit_jobs import ORBIT_OVERRIDES, RotatingPlanner

@@ -466,26 +466,6 @@ class EtcdLog:
         key_values = self._scan_range(_build_prefix_request(key, _MANIFEST_PAGE_SIZE))
         return {item.key.removeprefix(key).decode(): bytes(item.value) for item in key_values}
 
-    def write_metadata_if_absent(self, names: set[str], value: bytes) -> bytes | None:
-        """Store value for all of names, or for none. Return it, or another value that one has.
-
-        A log without a term stores nothing, and gives None.
-        """
-        has_term = _compare_present(self._term_key)
-        while self.get_leadership().term:  # Unlike a transaction, this costs etcd no disk write.
-            values = {name: self.read_metadata(name) for name in names}
-            if other_values := set(values.values()) - {None, value}:
-                return other_values.pop()
-            prefix = self._root + b"metadata/"
-            keys = [prefix + name.encode() for name in names if values[name] is None]
-            request = rpc.TxnRequest(
-                compare=[has_term, *map(_compare_absent, keys)],
-                success=[_build_put(key, value) for key in keys],
-            )
-            if not keys or self._client.call("Txn", request).succeeded:
-                return value
-        return None
-
     def read_metadata(self, name: str) -> bytes | None:
         """Return the value of the last write_metadata for name, if any."""
         key = self._metadata_prefix + name.encode()

@@ -21,22 +21,22 @@ from orbital_rebalancer.training.augmentation import (
     shift_randomly,
 )
 from orbital_rebalancer.training.class_balance import compute_class_weights, compute_logit_offsets
-from orbital_rebalancer.training.components import decode_broadcast, get_components
-from orbital_rebalancer.training.corruption import flip_bit, is_intact, remove_outlier
-from orbital_rebalancer.training.global_random import seed_python_and_numpy
-from orbital_rebalancer.training.model import Model, Tensors
-from orbital_rebalancer.training.network import Network
-from orbital_rebalancer.training.packing import IntegerUpdate
-from orbital_rebalancer.training.server_state import add_prefix, select_prefix
-from orbital_rebalancer.training.server_step import BUFFER_UNIT
-from orbital_rebalancer.training.tally import encode_tally
-from orbital_rebalancer.training.update_codec import (
+from orbital_rebalancer.training.codecs.corruption import flip_bit, is_intact, remove_outlier
+from orbital_rebalancer.training.codecs.packing import IntegerUpdate
+from orbital_rebalancer.training.codecs.tally import encode_tally
+from orbital_rebalancer.training.codecs.update_codec import (
     MAX_MAGNITUDE,
     Update,
     compute_peak,
     compute_statistic_limit,
 )
-from orbital_rebalancer.training.whitening import MomentEstimator, count_moment_values
+from orbital_rebalancer.training.components import decode_broadcast, get_components
+from orbital_rebalancer.training.global_random import seed_python_and_numpy
+from orbital_rebalancer.training.models.model import Model, Tensors
+from orbital_rebalancer.training.models.network import Network
+from orbital_rebalancer.training.models.whitening import MomentEstimator, count_moment_values
+from orbital_rebalancer.training.server_state import add_prefix, select_prefix
+from orbital_rebalancer.training.server_step import BUFFER_UNIT
 
 MIN_NORMALIZED_SAMPLE_COUNT = 4
 """On a satellite with fewer samples, BatchNorm uses its running statistics."""
@@ -256,21 +256,15 @@ class ClientRound:
         return ""
 
 
+UpdateFunction = Callable[[Model, Recipe, ByteArray, ClientInput], ClientResult]
+"""Any function with the results of compute_update."""
+
+
 def compute_update(
-    model: Model,
-    recipe: Recipe,
-    broadcast: ByteArray,
-    tiles: ByteArray,
-    labels: IntArray,
-    rng: np.random.Generator,
-    client_state: Tensors | None = None,
-    flip_seed: int | None = None,
+    model: Model, recipe: Recipe, broadcast: ByteArray, inputs: ClientInput
 ) -> ClientResult:
     """Decode broadcast, call ClientRound.compute_update, and free the model's buffers."""
-    client_round = ClientRound(model, recipe, broadcast)
-    result = client_round.compute_update(
-        ClientInput(tiles, labels, rng, client_state or {}, flip_seed)
-    )
+    result = ClientRound(model, recipe, broadcast).compute_update(inputs)
     model.release_buffers()
     return result
 
@@ -297,18 +291,7 @@ class SharedClient:
         return self._round
 
     def compute_update(
-        self,
-        model: Model,
-        recipe: Recipe,
-        broadcast: ByteArray,
-        tiles: ByteArray,
-        labels: IntArray,
-        rng: np.random.Generator,
-        client_state: Tensors | None = None,
-        flip_seed: int | None = None,
+        self, model: Model, recipe: Recipe, broadcast: ByteArray, inputs: ClientInput
     ) -> ClientResult:
         """Return the result of the function compute_update, and keep the model's buffers."""
-        client_round = self.get_round(model, recipe, broadcast)
-        return client_round.compute_update(
-            ClientInput(tiles, labels, rng, client_state or {}, flip_seed)
-        )
+        return self.get_round(model, recipe, broadcast).compute_update(inputs)

@@ -16,23 +16,23 @@ from orbital_rebalancer.training.algorithms.interface import (
 )
 from orbital_rebalancer.training.algorithms.metering import MeteredClient
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_algorithm
-from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
-from orbital_rebalancer.training.global_random import fork_random_states
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import Model
-from orbital_rebalancer.training.model_codec import (
+from orbital_rebalancer.training.codecs.broadcast import Broadcast, BroadcastCodec
+from orbital_rebalancer.training.codecs.model_codec import (
     MIN_GRID_BITS,
     GridCodec,
     ModelCodec,
 )
-from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
-from orbital_rebalancer.training.stages import get_stage_layout, project_parameters
-from orbital_rebalancer.training.statistic_codec import StatisticCodec
-from orbital_rebalancer.training.update_codec import (
+from orbital_rebalancer.training.codecs.shaped_codec import UNFACTORED_BITS, ShapedCodec
+from orbital_rebalancer.training.codecs.statistic_codec import StatisticCodec
+from orbital_rebalancer.training.codecs.update_codec import (
     StochasticCodec,
     UpdateCodec,
     build_update_codec,
 )
+from orbital_rebalancer.training.global_random import fork_random_states
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.model import Model
+from orbital_rebalancer.training.models.stages import get_stage_layout, project_parameters
 
 
 class RoundComponents(NamedTuple):

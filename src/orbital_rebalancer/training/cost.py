@@ -15,16 +15,16 @@ from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe, Stage
 from orbital_rebalancer.records.work import CODEC_FLOPS, TrainerWork
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import count_factor_flops
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.packing import count_packed_bytes
-from orbital_rebalancer.training.round import count_exact_values, get_components
-from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
-from orbital_rebalancer.training.stages import (
+from orbital_rebalancer.training.codecs.packing import count_packed_bytes
+from orbital_rebalancer.training.codecs.shaped_codec import MAX_SEARCH_STEPS
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.stages import (
     count_expansion_flops,
     describe_model,
     get_stage_layout,
 )
-from orbital_rebalancer.training.whitening import count_whitening_flops
+from orbital_rebalancer.training.models.whitening import count_whitening_flops
+from orbital_rebalancer.training.round import count_exact_values, get_components
 
 
 class RoundCost(NamedTuple):

@@ -9,7 +9,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, WHITENING_SETTINGS
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.models.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
 MAX_SHALLOW_WIDTH = 128

@@ -1,8 +1,8 @@
 """One satellite's training step, from the draw of its tiles to its next client state."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from hashlib import blake2b
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.random.bit_generator import ISeedSequence
@@ -12,9 +12,9 @@ from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, select_window
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
-from orbital_rebalancer.training.broadcast import read_class_counts
-from orbital_rebalancer.training.client_round import ClientInput, ClientResult
-from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.client_round import ClientInput, ClientResult, UpdateFunction
+from orbital_rebalancer.training.codecs.broadcast import read_class_counts
+from orbital_rebalancer.training.models.model import Model, Tensors
 from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 
 
@@ -46,6 +46,16 @@ def sample_tiles(
     return sorted(tile_ids)
 
 
+class TileDraw(NamedTuple):
+    """Decides which of the usable tiles a step trains on."""
+
+    class_offsets: Sequence[int]
+    key: tuple[int, int, int]
+    """The job's seed, the satellite and the model version. It seeds every random draw."""
+    quotas: Sequence[int]
+    """The most tiles of each class."""
+
+
 class LocalStep:
     """Call draw_tiles, provide those tiles, and call compute_result. It does no I/O.
 
@@ -63,15 +73,12 @@ class LocalStep:
         model: Model,
         recipe: Recipe,
         broadcast: ByteArray,
-        class_offsets: Sequence[int],
-        key: tuple[int, int, int],
-        quotas: Sequence[int],
+        draw: TileDraw,
         client_state: Tensors,
     ) -> None:
-        """key is the job's seed, the satellite and the model version. It decides every draw."""
         self.model, self.recipe, self.broadcast = model, recipe, broadcast
         self.client_state = client_state
-        self._class_offsets, self._key, self._quotas = class_offsets, key, quotas
+        self._class_offsets, self._key, self._quotas = draw
         self._table = ReplayTable.from_state(client_state)
         self._rng: np.random.Generator | None = None
         """The generator after the last draw_tiles, until training has used it."""
@@ -103,10 +110,10 @@ class LocalStep:
         """Take the tiles from the stored records of the result of draw_tiles."""
         self.tiles = records[:, :-CHECKSUM_BYTES]
 
-    def compute_result(self, compute_update: Callable[..., ClientResult]) -> ClientResult:
+    def compute_result(self, compute_update: UpdateFunction) -> ClientResult:
         """Train with a function like client_round.compute_update, and update the replay table."""
         inputs = self.take_inputs()
-        return self.add_table(compute_update(self.model, self.recipe, self.broadcast, *inputs))
+        return self.add_table(compute_update(self.model, self.recipe, self.broadcast, inputs))
 
     def take_inputs(self) -> ClientInput:
         """Return the inputs of one computation of the update, which consumes their generator."""

@@ -18,14 +18,14 @@ from orbital_rebalancer.training.algorithms.registry import (
     load_algorithm,
 )
 from orbital_rebalancer.training.class_balance import compute_class_weights
+from orbital_rebalancer.training.codecs.model_codec import MIN_GRID_BITS
 from orbital_rebalancer.training.deep_recipes import (
     DEEP_SETTINGS,
     is_deep,
     list_deep_settings,
     should_freeze_statistics,
 )
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model_codec import MIN_GRID_BITS
+from orbital_rebalancer.training.models.layout import ParameterLayout
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
 DEFAULT_BITS = 8

@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass, fields
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.training.codecs.tally import Tally
 from orbital_rebalancer.training.server_state import (
     ServerState,
     add_prefix,
@@ -18,7 +19,6 @@ from orbital_rebalancer.training.server_state import (
     get_scalar,
     select_prefix,
 )
-from orbital_rebalancer.training.tally import Tally
 
 BACKOFF_FACTOR = 0.5
 MIN_BACKOFF = 2**-12

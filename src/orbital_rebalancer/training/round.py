@@ -21,17 +21,37 @@ from orbital_rebalancer.training.algorithms.fedbuff import decode_buffer
 from orbital_rebalancer.training.algorithms.interface import (
     ServerOptimizer,
 )
-from orbital_rebalancer.training.broadcast import Broadcast
 from orbital_rebalancer.training.class_balance import compute_class_weights
 from orbital_rebalancer.training.client_round import ClientResult, compute_update
-from orbital_rebalancer.training.components import RoundComponents, decode_broadcast, get_components
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import Tensors
-from orbital_rebalancer.training.model_codec import (
+from orbital_rebalancer.training.codecs.broadcast import Broadcast
+from orbital_rebalancer.training.codecs.model_codec import (
     MAX_WEIGHT,
     fits_range,
 )
-from orbital_rebalancer.training.packing import compute_checksum
+from orbital_rebalancer.training.codecs.packing import compute_checksum
+from orbital_rebalancer.training.codecs.statistic_codec import StatisticCodec
+from orbital_rebalancer.training.codecs.tally import (
+    count_tally_values,
+    split_tally,
+)
+from orbital_rebalancer.training.codecs.update_codec import (
+    MAX_MAGNITUDE,
+    SEED_COUNT,
+    UpdateCodec,
+    UpdateGrid,
+    compute_weight_unit,
+)
+from orbital_rebalancer.training.components import RoundComponents, decode_broadcast, get_components
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.model import Tensors
+from orbital_rebalancer.training.models.stages import (
+    convert_state,
+    expand_published_parameters,
+    label_state,
+)
+from orbital_rebalancer.training.models.whitening import (
+    needs_moments,
+)
 from orbital_rebalancer.training.recovery import get_backoff, supervise_round
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
@@ -41,26 +61,6 @@ from orbital_rebalancer.training.server_state import (
     select_task_state,
 )
 from orbital_rebalancer.training.server_step import take_server_step
-from orbital_rebalancer.training.stages import (
-    convert_state,
-    expand_published_parameters,
-    label_state,
-)
-from orbital_rebalancer.training.statistic_codec import StatisticCodec
-from orbital_rebalancer.training.tally import (
-    count_tally_values,
-    split_tally,
-)
-from orbital_rebalancer.training.update_codec import (
-    MAX_MAGNITUDE,
-    SEED_COUNT,
-    UpdateCodec,
-    UpdateGrid,
-    compute_weight_unit,
-)
-from orbital_rebalancer.training.whitening import (
-    needs_moments,
-)
 
 __all__ = [
     "ClientResult",

@@ -5,9 +5,12 @@ import numpy as np
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.codecs.tally import Tally
+from orbital_rebalancer.training.codecs.update_codec import Update
 from orbital_rebalancer.training.global_random import seed_python_and_numpy
-from orbital_rebalancer.training.initialization import condition_weights
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.models.initialization import condition_weights
+from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.models.whitening import add_moments
 from orbital_rebalancer.training.recovery import get_backoff
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
@@ -21,9 +24,6 @@ from orbital_rebalancer.training.server_state import (
     select_prefix,
     select_task_state,
 )
-from orbital_rebalancer.training.tally import Tally
-from orbital_rebalancer.training.update_codec import Update
-from orbital_rebalancer.training.whitening import add_moments
 
 BUFFER_UNIT = 2**10
 """Changes of buffers are sent in this unit, since a BatchNorm variance can exceed MAX_MAGNITUDE."""

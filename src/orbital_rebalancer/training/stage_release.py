@@ -70,6 +70,25 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
             next_time_s=self.next_time_s + count * time_s * time_ratio,
         )
 
+    def discount_last_round(self, loss_share: float) -> "StageProgress":
+        """Remove the training of the last round's lost samples, or at a loss_share of 1 the round.
+
+        Its weight is taken to be the mean of the rounds that no accuracy has covered yet.
+        """
+        if not (loss_share and (pending_count := self.round_count - self.evaluated_round_count)):
+            return self
+        weight = min((self.training - self.evaluated_training) / pending_count, 1.0)
+        if loss_share >= 1:
+            return replace(self, training=self.training - weight, round_count=self.round_count - 1)
+        kept_weight = weight * (1 - loss_share) / (1 - weight * loss_share)
+        return replace(self, training=self.training - weight + kept_weight)
+
+    @property
+    def is_judged(self) -> bool:
+        """Whether the stage has trained for long enough that its accuracies can release it."""
+        min_training = max(MIN_TRAINING, MIN_TRAINING_RATIO * self.start_training)
+        return self.evaluated_training - self.start_training >= min_training
+
     def add_accuracy(self, accuracy: float, round_count: int) -> "StageProgress":
         """Add the version after the job's round_count-th round, unless it precedes the stage."""
         if not self.evaluated_round_count < round_count <= self.round_count:
@@ -115,8 +134,7 @@ class StageProgress(msgspec.Struct, frozen=True, array_like=True):
             return True
         if max_training := MAX_CROP_TRAINING.get(self.stage):
             return self.training >= max_training * min(saving / FULL_CROP_SAVING, 1)
-        min_training = max(MIN_TRAINING, MIN_TRAINING_RATIO * self.start_training)
-        if ignores_accuracy or self.evaluated_training - self.start_training < min_training:
+        if ignores_accuracy or not self.is_judged:
             return False
         distance = self.compute_log_distance(target_accuracy)
         # A job that goes on above its target accuracy is waiting for target_class_recall.

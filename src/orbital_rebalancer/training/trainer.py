@@ -9,16 +9,24 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.catalog import build_model
-from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
-from orbital_rebalancer.training.layout import InitialWeights
-from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, NamedArrays, Tensors
-from orbital_rebalancer.training.network import Network
-from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
+from orbital_rebalancer.training.codecs.packing import CHUNK_LENGTH, precompute_keys
+from orbital_rebalancer.training.models.catalog import build_model
+from orbital_rebalancer.training.models.initial_model import (
+    list_warm_start_notices,
+    load_initial_model,
+)
+from orbital_rebalancer.training.models.layout import InitialWeights
+from orbital_rebalancer.training.models.model import (
+    EVALUATION_CHUNK_SIZE,
+    Model,
+    NamedArrays,
+    Tensors,
+)
+from orbital_rebalancer.training.models.network import Network
 
 if TYPE_CHECKING:
     from orbital_rebalancer.training.pytorch.model import TorchModel

@@ -11,7 +11,7 @@ from functools import cached_property, partial
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
-from orbital_rebalancer.base.worker_monitor import limit_call
+from orbital_rebalancer.base.processes.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
@@ -21,9 +21,9 @@ from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.client_round import SharedClient
-from orbital_rebalancer.training.local_step import LocalStep
-from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Tensors
-from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.codecs.packing import add_updates
+from orbital_rebalancer.training.local_step import LocalStep, TileDraw
+from orbital_rebalancer.training.models.model import EVALUATION_CHUNK_SIZE, Tensors
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.round import apply_update, build_broadcast
 from orbital_rebalancer.training.sampler import compute_sample_counts
@@ -109,15 +109,9 @@ class Trial:
         bounds = np.stack([stop_ids - held_counts, stop_ids], axis=-1)
 
         def draw_step(satellite: int) -> LocalStep:
-            step = LocalStep(
-                model,
-                recipe,
-                broadcast,
-                class_offsets,
-                (scenario.seed, satellite, self.round_count),
-                sample_counts[satellite].tolist(),
-                self._client_states.get(satellite, {}),
-            )
+            key = scenario.seed, satellite, self.round_count
+            draw = TileDraw(class_offsets, key, sample_counts[satellite].tolist())
+            step = LocalStep(model, recipe, broadcast, draw, self._client_states.get(satellite, {}))
             held = [(first, stop) for first, stop in bounds[satellite].tolist() if first < stop]
             step.draw_tiles(held)
             indices = step.tile_ids % CLASS_ID_COUNT % self._pool.shape[1]

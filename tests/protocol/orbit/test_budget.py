@@ -5,13 +5,19 @@ import re
 
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.budget_jobs import (
+    AMPLE_BUDGET_WH,
+    assert_debits_are_counted,
+    build_budget_job,
+    count_lost_rounds,
+    get_finish,
+    run_until,
+)
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
-    build_mesh_job,
     forbid_rescuers,
-    get_violation_codes,
     list_grantees,
     list_records,
     run_job,
@@ -24,37 +30,12 @@ from orbital_rebalancer.protocol.orbit.calls import Acknowledge, SaveParts, Stat
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, ParcelSent
-from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
-from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits, sum_debited_wh
+from orbital_rebalancer.records.log import Commit, Lease, Plan, Succession
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
-AMPLE_BUDGET_WH = 1e5
+pytestmark = pytest.mark.simulated
+
 STATIONS = (4, 5)
-
-
-def build_budget_job(directory, budget_wh, horizon_s=400, **settings):
-    settings |= {"training.energy_budget_wh": budget_wh, "training.horizon_s": horizon_s}
-    return build_mesh_job(directory, **{"planner.policy": "none"} | settings)
-
-
-def run_until(cluster, is_done=lambda: False):
-    while not is_done() and cluster.run_step():
-        pass
-
-
-def assert_debits_are_counted(cluster):
-    payloads = [entry.payload for entry in cluster.log.read_entries()]
-    assert_meter_covers_debits(cluster.job.world.energy, payloads, cluster.events)
-    assert cluster.leader._log.meter.charged_wh <= cluster.job.scenario.training.energy_budget_wh
-    assert get_violation_codes(cluster) == set()
-
-
-def count_lost_rounds(cluster):
-    round_count = sum(commit.round is not None for commit in list_records(cluster, Commit))
-    return round_count - cluster.leader.committed.round_count
-
-
-def get_finish(cluster):
-    return list_records(cluster, Finish)[-1]
 
 
 def kill_leader_in_epoch(cluster, epoch):
@@ -149,7 +130,12 @@ def test_restarted_leader_keeps_its_lease_and_charges_every_plan(
 def test_leader_that_crashes_during_a_hop_keeps_its_lease(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "handle_call")
     def lose_one_acknowledgement(original, self, call, term, slot, time_s):
-        if isinstance(call, Acknowledge) and self._state.tenure and time_s > 20 and not lost_keys:
+        if (
+            isinstance(call, Acknowledge)
+            and self._state.leader_state
+            and time_s > 20
+            and not lost_keys
+        ):
             lost_keys.append(call.key)
             return replace(self._build_status(), is_durable=False)
         return (yield from original(self, call, term, slot, time_s))

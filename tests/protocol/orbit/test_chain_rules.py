@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     build_fault,
     build_mesh_job,
     forbid_rescuers,
@@ -18,15 +18,19 @@ from orbit_support import (
 
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.execution.role_executor import RoleExecutor
-from orbital_rebalancer.protocol import admission, committed_state, satellite
-from orbital_rebalancer.protocol.attempt import ConflictError
-from orbital_rebalancer.protocol.energy_meter import EnergyMeter
+from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter
+from orbital_rebalancer.protocol.leading.attempt import ConflictError
 from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import lease_manager
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
 from orbital_rebalancer.protocol.orbit.bundles import LEASE_ORBIT_COUNT, Heartbeat, Report
-from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
+from orbital_rebalancer.protocol.satellite import admission
+from orbital_rebalancer.protocol.satellite import state_machine as satellite
+from orbital_rebalancer.protocol.state import committed_state
 from orbital_rebalancer.records.log import Commit, Delivery, Finish, Lease, Plan, Succession
+
+pytestmark = pytest.mark.simulated
 
 FORK = [build_fault("partition", (0, 2, 4), 15, 60)]
 """Separates the leader from its standby sat1. Each side keeps a station."""
@@ -47,7 +51,7 @@ def commit_any_report(patch):
 
 
 def test_duplicate_report_is_not_applied_twice(job, monkeypatch):
-    @wrap_function(monkeypatch, Courier, "post_bundle")
+    @wrap_function(monkeypatch, BundleForwarder, "post_bundle")
     def post_twice(original, self, destination, bundle, *arguments):
         for _ in range(1 + isinstance(bundle, Report)):
             original(self, destination, bundle, *arguments)
@@ -207,7 +211,7 @@ def test_leader_stops_when_its_lease_expires(tmp_path, monkeypatch):
 
     @wrap_function(monkeypatch, OrbitLeader, "lead_epoch")
     def ignore_expiry(original, self, *args):
-        self._replica.notice = replace(self._replica.notice, expiry_s=math.inf)
+        self._replica.renewal = replace(self._replica.renewal, expiry_s=math.inf)
         return original(self, *args)
 
     assert has_plan_after_expiry()

@@ -3,13 +3,15 @@
 from dataclasses import replace
 
 import pytest
-from orbit_support import build_mesh_job, write_contacts
-from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
+from support.orbit_jobs import build_mesh_job, write_contacts
+from support.orbit_scripts import run_planned_job, write_rows
 
-from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.forecast.run_forecast import forecast_run
 from orbital_rebalancer.planning.scheduling import standbys
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.simulation.jobs import build_planner
+
+pytestmark = pytest.mark.simulated
 
 
 def sum_debits_wh(cluster):
@@ -38,7 +40,7 @@ def test_forecast_includes_the_checkpoints_of_a_slow_downlink(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("is_pretrained", "uplink_bps"), [(True, 2e6), (False, 4e3)], ids=["weights", "notices"]
+    ("is_pretrained", "uplink_bps"), [(True, 2e6), (False, 4e3)], ids=["weights", "renewals"]
 )
 def test_forecast_includes_the_uplinks_of_a_lease(tmp_path, is_pretrained, uplink_bps):
     job = build_slow_uplink_job(tmp_path, is_pretrained, uplink_bps)
@@ -46,7 +48,7 @@ def test_forecast_includes_the_uplinks_of_a_lease(tmp_path, is_pretrained, uplin
     assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
 
 
-def test_forecast_prices_each_notice_on_the_uplink_of_its_time(tmp_path):
+def test_forecast_prices_each_renewal_on_the_uplink_of_its_time(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)]
     rows += ["gs0,sat0,0,20,3e3,1e9", "gs1,sat0,20,9000,1e9,1e9"]
     settings = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
@@ -58,7 +60,7 @@ def test_forecast_prices_each_notice_on_the_uplink_of_its_time(tmp_path):
 
 FIRST_PASS_ROW = "gs0,sat0,0,10,1e9,1e9"
 GROUND_ROWS = {
-    "queued_notices": [FIRST_PASS_ROW, "gs1,sat0,300,330,1e3,1e9", "gs0,sat0,330,9000,1e9,1e9"],
+    "queued_renewals": [FIRST_PASS_ROW, "gs1,sat0,300,330,1e3,1e9", "gs0,sat0,330,9000,1e9,1e9"],
     "uplink_only": [FIRST_PASS_ROW, "gs1,sat0,10,300,2e3,0", "gs0,sat0,300,9000,1e9,1e9"],
     "pass_after_horizon": [FIRST_PASS_ROW, "gs1,sat0,1000,9000,1e3,1e9"],
     "slow_pass_after_gap": [FIRST_PASS_ROW, "gs1,sat0,200,9000,2e3,1e9"],

@@ -4,7 +4,15 @@ from dataclasses import replace
 
 import pytest
 from msgspec.structs import replace as replace_fields
-from orbit_support import (
+from support.budget_jobs import (
+    AMPLE_BUDGET_WH,
+    assert_debits_are_counted,
+    build_budget_job,
+    count_lost_rounds,
+    get_finish,
+    run_until,
+)
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -16,18 +24,10 @@ from orbit_support import (
     wrap_function,
     write_contacts,
 )
-from protocol.orbit.test_budget import (
-    AMPLE_BUDGET_WH,
-    assert_debits_are_counted,
-    build_budget_job,
-    count_lost_rounds,
-    get_finish,
-    run_until,
-)
-from protocol.orbit.test_job_end import extend_job
+from support.orbit_scripts import extend_job
 
 from orbital_rebalancer.constellation.energy import sum_energy_wh
-from orbital_rebalancer.protocol.energy_meter import EnergyMeter, compute_charged_wh
+from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter, compute_charged_wh
 from orbital_rebalancer.protocol.orbit.calls import Arrival
 from orbital_rebalancer.protocol.orbit.charge_writer import ChargeWriter
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
@@ -36,6 +36,8 @@ from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.history import LoadDebited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Lease, Plan, Succession
 from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
+
+pytestmark = pytest.mark.simulated
 
 FORK = [build_fault("partition", (0, 1), 15, 9000)]
 
@@ -80,7 +82,7 @@ def test_budget_of_1_4_times_the_need_survives_a_leader_that_never_returns(tmp_p
         ([build_fault("pause", (1,), 5, 100)], {2: 1}),
         ([build_fault("stale_disk", (0,), 60, 105)], {4: 1}),
     ],
-    ids=["fork", "takeover", "detour", "failed_handover", "old_disk"],
+    ids=["fork", "takeover", "detour", "failed_leadership_transfer", "old_disk"],
 )
 def test_ample_budget_changes_no_leader_standby_or_route(tmp_path, faults, successors):
     def describe_run(budget_wh):
@@ -216,7 +218,7 @@ def test_check_finds_an_excess_without_the_history(tmp_path, monkeypatch):
 
 def test_parcel_of_a_kind_that_no_longer_exists_is_dropped(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "handle_call")
-    def rename_notices(original, self, call, *arguments):
+    def rename_renewals(original, self, call, *arguments):
         if isinstance(call, Arrival) and call.parcel.kind == "Notice":
             parcel = replace_fields(call.parcel, kind="TotalRequest")
             call = replace_fields(call, parcel=parcel, data=b"undecodable")

@@ -1,10 +1,13 @@
 """The commits of a leader in orbit record all wall-clock time, including that between epochs."""
 
 import numpy as np
-from orbit_support import ScriptedPlanner, build_mesh_job, list_records
+import pytest
+from support.orbit_jobs import ScriptedPlanner, build_mesh_job, list_records
 
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.simulation.driver import InProcessCluster
+
+pytestmark = pytest.mark.simulated
 
 
 def test_commits_include_the_evaluations_between_epochs(tmp_path):

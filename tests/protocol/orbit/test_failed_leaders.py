@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -19,39 +19,30 @@ from orbit_support import (
     wrap_function,
     write_contacts,
 )
+from support.orbit_scripts import (
+    FEW_CLASSES,
+    list_holders,
+    list_parcels,
+    list_station_rows,
+    list_successions,
+    run_planned_job,
+    write_rows,
+)
 
-from orbital_rebalancer.planning import isolation
-from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.planning.leadership import isolation
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.history import ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
 
+pytestmark = pytest.mark.simulated
+
 ALL_CLASSES = {"data.tiles_per_satellite": 200}
-FEW_CLASSES = {"data.skew": "shards", "data.classes_per_satellite": 3}
-
-
-def list_station_rows(station, satellites, rate_bps=1e9):
-    return [f"{station},sat{index},0,9000,{rate_bps}" for index in satellites]
-
-
-def list_holders(cluster):
-    """Return the holder of each lease, without its rescuers."""
-    leases = list_records(cluster, Lease)
-    return [lease.holder for lease in leases if lease.holder is not None and not lease.is_rescue]
 
 
 def list_returns(cluster):
     """Return the committed plans whose successor is the ground."""
     return [plan for plan in list_records(cluster, Plan) if plan.schedule.successor == 4]
-
-
-def run_planned_job(job, faults=()):
-    """Run job with the production planner, and check its history."""
-    cluster = build_cluster(job, faults, job.planner)
-    while cluster.run_step():
-        pass
-    assert get_violation_codes(cluster) == set()
-    return cluster
 
 
 def build_slow_uplink_job(directory):
@@ -144,11 +135,6 @@ def test_lease_goes_back_to_an_isolated_leader_if_the_others_are_down(tmp_path):
     assert max(list_version_times_s(cluster)) > 350
 
 
-def write_rows(directory, rows, header="source,target,start_s,end_s,rate_bps"):
-    (path := directory / "rows.csv").write_text("\n".join([header, *rows]))
-    return {"constellation.contacts": str(path)}
-
-
 def test_leader_that_has_missed_its_only_contact_returns_the_lease(tmp_path):
     rows = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations((1, 2, 3), 2)]
     rows += ["sat0,sat1,0,60,1e9", "gs0,sat0,0,9000,1e9", "gs0,sat1,250,9000,1e9"]
@@ -206,15 +192,7 @@ def test_only_a_leader_without_all_classes_accepts_a_late_grant(tmp_path, monkey
     assert bool(list_returns(run_planned_job(job, faults))) == (data is FEW_CLASSES)
 
 
-def list_successions(cluster):
-    return [(item.leader, item.cause) for item in list_records(cluster, Succession)]
-
-
-def list_parcels(cluster, kind):
-    return [item for item in cluster.events if isinstance(item, ParcelSent) and item.kind == kind]
-
-
-def test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_path):
+def test_checkpoint_holder_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_path):
     rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
     rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
@@ -243,7 +221,7 @@ def test_rescuer_needs_no_uplink_after_a_checkpoint_of_several_parcels(tmp_path,
 
 
 @pytest.mark.parametrize("rate_bps", [1e7, 1e9], ids=["several_parcels", "one_parcel"])
-def test_handover_avoids_a_failed_last_hop(tmp_path, rate_bps):
+def test_leadership_transfer_avoids_a_failed_last_hop(tmp_path, rate_bps):
     rows = [f"sat{i},sat{j},0,9000,{rate_bps}" for i, j in [(0, 1), (0, 2), (1, 2), (2, 3)]]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
@@ -252,7 +230,7 @@ def test_handover_avoids_a_failed_last_hop(tmp_path, rate_bps):
     assert get_violation_codes(cluster) == set()
 
 
-def test_failed_handover_does_not_wait_for_a_late_detour(tmp_path):
+def test_failed_leadership_transfer_does_not_wait_for_a_late_detour(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
@@ -261,7 +239,9 @@ def test_failed_handover_does_not_wait_for_a_late_detour(tmp_path):
 
 
 @pytest.mark.parametrize("budget_wh", [None, 100])
-def test_relay_that_has_received_all_parcels_of_a_failed_handover_leads(tmp_path, budget_wh):
+def test_relay_that_has_received_all_parcels_of_a_failed_leadership_transfer_leads(
+    tmp_path, budget_wh
+):
     rows = ["sat0,sat2,0,9000,1e7", "sat1,sat2,100,9000,1e7", "sat2,sat3,0,9000,1e7"]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat2,590,9000,1e9"]
     settings = write_rows(tmp_path, rows) | {"training.horizon_s": 600}
@@ -299,7 +279,7 @@ def find_expected_leader(cluster):
     ],
     ids=["direct", "equal_rates", "relayed"],
 )
-def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
+def test_former_leader_resumes_after_a_failed_leadership_transfer_of_several_parcels(
     tmp_path, rows, has_equal_rates, budget_wh
 ):
     rows = [*rows, "sat0,sat2,0,9000,1e7", "sat2,sat3,0,9000,1e7"]
@@ -321,7 +301,7 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     [(9e6, 2), (1e7, None), (1e8, 0)],
     ids=["relay", "equal_rates", "former"],
 )
-def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path, rate_bps, leader):
+def test_restarts_during_a_failed_leadership_transfer_give_the_same_run(tmp_path, rate_bps, leader):
     """The relay has both parcels when the first one fails only if rate_bps is at most 1e7."""
     rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 3)]
     rows += [f"sat1,sat2,0,9000,{rate_bps}", "gs0,sat0,0,9000,1e9"]
@@ -377,8 +357,8 @@ def test_standby_takes_over_after_a_contact_gap_only_if_the_leader_has_failed(
     assert get_violation_codes(cluster) == set()
 
 
-def run_repeated_handover(directory, rows, failed_link, budget_wh=100):
-    """Return the leaders after each handover, if the planner chooses sat1 twice."""
+def run_repeated_leadership_transfer(directory, rows, failed_link, budget_wh=100):
+    """Return the leaders after each leadership transfer, if the planner chooses sat1 twice."""
     rows = [*rows, "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
     settings = {"training.horizon_s": 600, "training.energy_budget_wh": budget_wh}
     job = build_mesh_job(directory, **write_rows(directory, rows), **settings)
@@ -388,9 +368,9 @@ def run_repeated_handover(directory, rows, failed_link, budget_wh=100):
     return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
 
 
-def test_second_handover_does_not_wait_for_a_late_detour(tmp_path):
+def test_second_leadership_transfer_does_not_wait_for_a_late_detour(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
-    assert run_repeated_handover(tmp_path, rows, (0, 1))[:2] == [0, 0]
+    assert run_repeated_leadership_transfer(tmp_path, rows, (0, 1))[:2] == [0, 0]
 
 
 def list_direct_rows(rate_bps):
@@ -409,5 +389,5 @@ def list_relayed_rows(failed_link):
     + [(list_relayed_rows(link), link) for link in ((0, 2), (1, 2))],
     ids=["several_parcels", "one_parcel", "first_hop", "hop_of_the_relay"],
 )
-def test_handover_under_a_budget_avoids_the_failed_link(tmp_path, rows, failed_link):
-    assert 1 in run_repeated_handover(tmp_path, rows, failed_link)[:2]
+def test_leadership_transfer_under_a_budget_avoids_the_failed_link(tmp_path, rows, failed_link):
+    assert 1 in run_repeated_leadership_transfer(tmp_path, rows, failed_link)[:2]

@@ -1,7 +1,7 @@
 """The ground commits each checkpoint ground.round_overhead_s after its arrival."""
 
 import pytest
-from orbit_support import (
+from support.orbit_jobs import (
     build_cluster,
     build_mesh_job,
     get_violation_codes,
@@ -15,6 +15,8 @@ from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.history import BundleReceived
 from orbital_rebalancer.records.log import Delivery
 from orbital_rebalancer.scenario.faults import Fault
+
+pytestmark = pytest.mark.simulated
 
 
 def measure_target_s(directory, overhead_s, settings, faults=()):

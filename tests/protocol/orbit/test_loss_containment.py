@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -16,12 +16,12 @@ from orbit_support import (
     wrap_function,
     write_contacts,
 )
-from protocol.orbit.test_repair import finish_job
+from support.orbit_scripts import finish_job
 
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.simulation.jobs import build_custom_job
@@ -44,6 +44,7 @@ def build_chain_job(directory):
     return build_mesh_job(directory, **settings, **{"training.horizon_s": 20})
 
 
+@pytest.mark.simulated
 def test_buffering_relay_keeps_a_broken_sum_from_the_others(tmp_path):
     job = build_chain_job(tmp_path)
 
@@ -72,7 +73,8 @@ def test_only_repeated_recent_breaks_make_relays_buffer(tmp_path, rounds, expect
     assert state.build_snapshot().has_broken_sums == expected
 
 
-def test_ground_sends_a_keeper_sooner_while_rounds_lose_updates(tmp_path, monkeypatch):
+@pytest.mark.simulated
+def test_ground_sends_a_checkpoint_holder_sooner_while_rounds_lose_updates(tmp_path, monkeypatch):
     """Only sat2 sees a station. The leader fails when a heartbeat may take 20 s."""
     contacts = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e9"])
     job = build_mesh_job(
@@ -92,6 +94,7 @@ def test_ground_sends_a_keeper_sooner_while_rounds_lose_updates(tmp_path, monkey
     assert early.time_s < usual.time_s
 
 
+@pytest.mark.simulated
 def test_heartbeat_of_a_replaced_leader_does_not_delay_a_rescue(tmp_path, monkeypatch):
     """sat0 returns after its standby has taken over, been committed and failed too."""
     job = build_mesh_job(tmp_path, **{"training.horizon_s": 150, "planner.policy": "none"})
@@ -109,6 +112,27 @@ def test_heartbeat_of_a_replaced_leader_does_not_delay_a_rescue(tmp_path, monkey
     assert heard == [True]
     assert "rescue" in [item.cause for item in list_records(cluster, Succession)]
     assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+def test_heartbeat_of_an_abandoned_fork_does_not_count_after_its_leader_restarts(
+    tmp_path, monkeypatch
+):
+    """The standby sat1 takes over in a partition, and restarts there. sat0 is committed."""
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": 130, "planner.policy": "none"})
+    faults = [build_fault("partition", (1,), 15, 90), build_fault("crash", (1,), 50, 88)]
+    counted = []
+
+    @wrap_function(monkeypatch, LeaseManager, "_note_heartbeat")
+    def record_heartbeat(original, manager, heartbeat, leader):
+        if leader == 1:
+            counted.append(heartbeat.may_extend(manager._log.head_hash))
+        original(manager, heartbeat, leader)
+
+    cluster = run_job(job, faults, standbys=(1,))
+    causes = [item.cause for item in list_records(cluster, Succession) if item.leader == 1]
+    assert causes == ["takeover", "restart"]
+    assert set(counted) == {False}
 
 
 @pytest.fixture(scope="module")
@@ -161,27 +185,45 @@ def test_last_standby_moves_to_a_distant_plane_while_satellites_fail(mesh):
     assert sum_plane_offsets(np.arange(120) == 100) > sum_plane_offsets(snapshot.silent)
 
 
-@pytest.mark.parametrize(
-    ("waited_s", "unconfirmed", "has_round"), [(0, (), False), (90, (), True), (90, (2, 3), False)]
-)
-def test_long_round_waits_for_a_suspect_and_needs_confirmed_trainers(
-    tmp_path, waited_s, unconfirmed, has_round
-):
+def has_long_round(directory, waited_s, leader_has_tiles=True, **snapshot_fields):
     """Without the suspect sat1, the leader reaches the others only after 250 s."""
     rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(3)]
     contacts = write_contacts(
-        tmp_path, [*rows, "sat0,sat2,250,9000,1e9", "gs0,sat0,0,9000,1e9"], ()
+        directory, [*rows, "sat0,sat2,250,9000,1e9", "gs0,sat0,0,9000,1e9"], ()
     )
     settings = {
         "planner.policy": "none",
         "training.horizon_s": 900,
         "training.min_participation": 1.0,
     }
-    planner = build_mesh_job(tmp_path, **contacts, **settings).planner
+    planner = build_mesh_job(directory, **contacts, **settings).planner
     snapshot = replace(planner.build_initial_snapshot(), leader=0)
     state = decode_state(
         replace(snapshot, planner_state=planner.schedule_epoch(snapshot).planner_state)
     )
     state.delayed_since_s = 100.0 - waited_s
-    snapshot = replace(snapshot, time_s=100.0, silent=np.arange(4) == 1, unconfirmed=unconfirmed)
-    assert bool(len(planner._draft_epoch(snapshot, state)[0].training)) == has_round
+    snapshot = replace(snapshot, time_s=100.0, silent=np.arange(4) == 1, **snapshot_fields)
+    held_counts = snapshot.held_counts.copy()
+    held_counts[0] *= leader_has_tiles
+    snapshot = replace(snapshot, held_counts=held_counts)
+    return bool(len(planner._draft_epoch(snapshot, state)[0].training))
+
+
+@pytest.mark.parametrize(
+    ("waited_s", "unconfirmed", "has_round"), [(0, (), False), (90, (), True), (90, (2, 3), False)]
+)
+def test_long_round_waits_for_a_suspect_and_needs_confirmed_trainers(
+    tmp_path, waited_s, unconfirmed, has_round
+):
+    assert has_long_round(tmp_path, waited_s, unconfirmed=unconfirmed) == has_round
+
+
+@pytest.mark.parametrize(("unconfirmed", "has_round"), [((), True), ((2, 3), False)])
+def test_long_round_over_a_failed_link_needs_confirmed_trainers(tmp_path, unconfirmed, has_round):
+    fields = {"failed_links": ((0, 2),), "unconfirmed": unconfirmed}
+    assert has_long_round(tmp_path, 90, leader_has_tiles=False, **fields) == has_round
+
+
+@pytest.mark.parametrize(("waited_s", "has_round"), [(90, False), (600, True)])
+def test_long_round_waits_longer_while_rounds_lose_updates(tmp_path, waited_s, has_round):
+    assert has_long_round(tmp_path, waited_s, loss_share=0.2) == has_round

@@ -3,10 +3,12 @@
 from itertools import combinations, pairwise
 
 import pytest
-from orbit_support import build_fault, build_mesh_job, list_records
-from protocol.orbit.test_failed_leaders import run_planned_job
+from support.orbit_jobs import build_fault, build_mesh_job, list_records
+from support.orbit_scripts import run_planned_job
 
 from orbital_rebalancer.records.log import Commit, Plan
+
+pytestmark = pytest.mark.simulated
 
 
 def list_mesh_rows(satellites):

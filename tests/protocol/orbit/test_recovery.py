@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -20,14 +20,14 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
-from orbital_rebalancer.protocol import sum_relay
-from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
 from orbital_rebalancer.protocol.effects import run_effects
-from orbital_rebalancer.protocol.orbit import courier, orbit_leader
+from orbital_rebalancer.protocol.orbit import bundle_forwarder, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Transmit, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
+from orbital_rebalancer.protocol.satellite import sum_relay
+from orbital_rebalancer.protocol.satellite.admission import EMPTY_ACCOUNT, apply_gauge
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
@@ -57,6 +57,7 @@ def has_sent_parcel(cluster, kind):
     return isinstance(event, ParcelSent) and (event.source, event.kind) == (0, kind)
 
 
+@pytest.mark.simulated
 def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
     delivery_job, monkeypatch
 ):
@@ -71,6 +72,7 @@ def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
     assert count_retained_rows() > 0
 
 
+@pytest.mark.simulated
 def test_owner_retains_a_tile_until_its_return_is_committed(delivery_job):
     cluster = build_cluster(delivery_job, [build_fault("wipe_disk", (3,), 21, 22)])
     run_until(cluster, lambda: any(commit.returns for commit in list_records(cluster, Commit)))
@@ -83,10 +85,11 @@ def test_owner_retains_a_tile_until_its_return_is_committed(delivery_job):
 def test_failed_urgent_parcel_restarts_the_others_on_its_contact():
     urgent = Parcel("a", "Heartbeat", 0, 1, 4, 1e4, 0, (7,), 1.0, 1)
     waiting = replace(urgent, bundle="b", tensor_byte_count=100)
-    assert courier._yield_link(waiting, urgent, [], 2.0).ready_s == 2.0
+    assert bundle_forwarder._yield_link(waiting, urgent, [], 2.0).ready_s == 2.0
 
 
-def test_mailbox_that_lacks_a_debited_hop_restarts_its_parcels(job):
+@pytest.mark.simulated
+def test_bundle_queue_that_lacks_a_debited_hop_restarts_its_parcels(job):
     cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, standbys=(2, 3)))
     run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
     old_files = cluster.disks[0].copy_files()
@@ -95,13 +98,16 @@ def test_mailbox_that_lacks_a_debited_hop_restarts_its_parcels(job):
     store = PartStore(cluster.disks[0])
     parts = store.load_parts()
     state = build_decoder(RoleState).decode(parts["role"])
-    state.mailbox.outbox = [parcel for parcel in state.mailbox.outbox if not parcel.is_urgent]
+    state.bundle_queue.outbox = [
+        parcel for parcel in state.bundle_queue.outbox if not parcel.is_urgent
+    ]
     assert store.save_parts(parts | {"role": encode(state)})
     cluster.restart_job()
     run_until(cluster)
     assert "link-overlap" not in get_violation_codes(cluster)
 
 
+@pytest.mark.simulated
 def test_old_disk_during_a_failover_does_not_reuse_the_interval_of_an_uplink(tmp_path):
     job = build_mesh_job(tmp_path, **write_contacts(tmp_path, ["gs0,sat2,0,9000,1e7"]))
     cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, successors={3: 4}))
@@ -119,16 +125,17 @@ def test_old_disk_during_a_failover_does_not_reuse_the_interval_of_an_uplink(tmp
     assert "link-overlap" not in get_violation_codes(cluster)
 
 
+@pytest.mark.simulated
 @pytest.mark.parametrize(
     ("ends_s", "expected_ready_s"), [([30.0], 10.0), ([20.0, 30.0], 30.0), ([], 30.0)]
 )
-def test_repeated_hop_restarts_parcels_if_the_mailbox_also_lacks_an_earlier_hop(
+def test_repeated_hop_restarts_parcels_if_the_bundle_queue_also_lacks_an_earlier_hop(
     job, monkeypatch, ends_s, expected_ready_s
 ):
     @wrap_function(monkeypatch, OrbitRole, "handle_call")
     def record_transmission(original, self, call, *arguments):
         if isinstance(call, Transmit):
-            transmissions.append((self, call, self._courier.find_parcel(call.key)))
+            transmissions.append((self, call, self._forwarder.find_parcel(call.key)))
         return original(self, call, *arguments)
 
     def read_account(time_s):
@@ -139,13 +146,14 @@ def test_repeated_hop_restarts_parcels_if_the_mailbox_also_lacks_an_earlier_hop(
     transmissions = []
     run_until(build_cluster(job), lambda: transmissions)
     role, call, parcel = transmissions[0]
-    mailbox = role._courier.mailbox
-    mailbox.clock_s, mailbox.outbox = 10.0, [replace(parcel, ready_s=10.0)]
+    bundle_queue = role._forwarder.bundle_queue
+    bundle_queue.clock_s, bundle_queue.outbox = 10.0, [replace(parcel, ready_s=10.0)]
     monkeypatch.setattr(role._member, "read_account", read_account)
     assert list(role.handle_call(replace(call, key="other"), 1, 0, 30.0)) == []
-    assert mailbox.outbox[0].ready_s == expected_ready_s
+    assert bundle_queue.outbox[0].ready_s == expected_ready_s
 
 
+@pytest.mark.simulated
 def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "_open_bundle")
     def delay_until_dismissal(original, self, bundle):
@@ -170,6 +178,7 @@ def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch
     assert not cluster.satellites[1].machine.has_replica
 
 
+@pytest.mark.simulated
 def test_revoked_fork_does_not_keep_its_satellites_occupied(job, monkeypatch):
     forbid_rescuers(monkeypatch)
     cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
@@ -178,6 +187,7 @@ def test_revoked_fork_does_not_keep_its_satellites_occupied(job, monkeypatch):
     assert commit.reported.all()
 
 
+@pytest.mark.simulated
 def test_outranked_leader_steps_down_without_the_ground(job, monkeypatch):
     def count_final_leaders():
         faults = [
@@ -189,10 +199,11 @@ def test_outranked_leader_steps_down_without_the_ground(job, monkeypatch):
         return len({plan.schedule.leader for plan in list_records(cluster, Plan)[-4:]})
 
     assert count_final_leaders() == 1
-    monkeypatch.setattr(orbit_leader.OrbitLeader, "_judge_rivals", lambda *_: None)
+    monkeypatch.setattr(orbit_leader.OrbitLeader, "_compare_competing_plans", lambda *_: None)
     assert count_final_leaders() == 2
 
 
+@pytest.mark.simulated
 def test_ground_counts_the_last_report_of_a_lease(job):
     cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, successors={2: 4}))
     run_until(cluster, lambda: cluster.leader.committed.lease == 2)
@@ -201,6 +212,7 @@ def test_ground_counts_the_last_report_of_a_lease(job):
     assert cluster.leader.committed.spent_wh == pytest.approx(debited_j / 3600, abs=1e-4)
 
 
+@pytest.mark.simulated
 def test_relays_without_a_gauge_or_account_recharge(job):
     cluster = build_cluster(job)
     for node in cluster._nodes[2:]:
@@ -209,6 +221,7 @@ def test_relays_without_a_gauge_or_account_recharge(job):
     assert list_version_times_s(cluster)
 
 
+@pytest.mark.simulated
 def test_satellite_without_a_gauge_stays_idle_during_the_plans_that_have_begun(job):
     cluster = build_cluster(job)
     run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
@@ -226,6 +239,7 @@ def test_account_without_a_gauge_is_not_trusted(job):
     assert (account.time_s, account.level_wh) == (50.0, energy.get_floors(50.0).item())
 
 
+@pytest.mark.simulated
 def test_parcels_of_a_stale_disk_are_not_sent_in_the_past(job):
     cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, standbys=(1,)))
     run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
@@ -239,6 +253,7 @@ def test_parcels_of_a_stale_disk_are_not_sent_in_the_past(job):
     assert min(parcel.segments[0][0] for parcel in parcels) >= time_s
 
 
+@pytest.mark.simulated
 def test_leader_that_loses_its_commit_closes_the_open_transfers(job):
     cluster = build_cluster(job)
     run_until(cluster, lambda: len(list_records(cluster, Commit)) == 3)
@@ -249,6 +264,7 @@ def test_leader_that_loses_its_commit_closes_the_open_transfers(job):
     assert get_violation_codes(cluster) == set()
 
 
+@pytest.mark.simulated
 def test_plan_is_not_rewound_after_a_later_epoch_has_begun(job, monkeypatch):
     cluster = build_cluster(job)
     run_until(cluster, lambda: len(list_records(cluster, Plan)) == 2)
@@ -262,6 +278,7 @@ def test_plan_is_not_rewound_after_a_later_epoch_has_begun(job, monkeypatch):
     assert {event.epoch for event in cluster.events if isinstance(event, Debited)} == {4}
 
 
+@pytest.mark.simulated
 def test_satellite_refuses_a_call_from_before_its_last_debit(job):
     cluster = build_cluster(job)
     run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
@@ -279,11 +296,12 @@ def test_satellite_refuses_a_call_from_before_its_last_debit(job):
     assert (statuses[0].is_refused, statuses[0].clock_s) == (True, clock_s)
 
 
+@pytest.mark.simulated
 def test_lease_counts_from_a_grant_that_arrives_early(job, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "_accept_grant")
     def plan_a_late_arrival(original, self, grant):
-        yield from original(self, replace(grant, notice=replace(grant.notice, expiry_s=math.inf)))
-        expiries_s.append(self._replica.notice.expiry_s)
+        yield from original(self, replace(grant, renewal=replace(grant.renewal, expiry_s=math.inf)))
+        expiries_s.append(self._replica.renewal.expiry_s)
 
     expiries_s, cluster = [], build_cluster(job)
     run_until(cluster, lambda: expiries_s)
@@ -295,6 +313,7 @@ def test_ground_probes_when_every_satellite_is_a_suspect(job):
     assert len(job.planner.schedule_epoch(snapshot).hops)
 
 
+@pytest.mark.simulated
 def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path, monkeypatch):
     forbid_rescuers(monkeypatch)
     job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2})
@@ -316,12 +335,14 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path, monkeypat
     assert cluster.leader._log.meter.charged_wh == reference.leader._log.meter.charged_wh <= 2
 
 
+@pytest.mark.simulated
 def test_lease_can_return_to_the_ground_after_every_round(job):
     cluster = run_job(job, successors=dict.fromkeys(range(2, 40, 2), 4))
     assert np.count_nonzero([lease.holder is None for lease in list_records(cluster, Lease)]) > 5
     assert get_violation_codes(cluster) == set()
 
 
+@pytest.mark.simulated
 def test_clock_is_durable_before_an_uplink_while_a_status_is_unknown(job, monkeypatch):
     @wrap_function(monkeypatch, TimeService, "_run_hop")
     def fail_satellite_before_hop(original, self, node, parcel):
@@ -355,7 +376,8 @@ def test_fault_is_armed_again_if_a_new_time_service_goes_back():
     assert schedule.begin_attempt(0, 10, 10, {}, is_led_by_ground=False).paused == {0}
 
 
-def test_handover_that_arrives_twice_stays_within_the_budget(tmp_path, monkeypatch):
+@pytest.mark.simulated
+def test_leadership_transfer_that_arrives_twice_stays_within_the_budget(tmp_path, monkeypatch):
     @wrap_function(monkeypatch, TimeService, "_await_arrival")
     def lose_reply(original, self, node, target):
         reply = yield from original(self, node, target)
@@ -368,6 +390,7 @@ def test_handover_that_arrives_twice_stays_within_the_budget(tmp_path, monkeypat
     assert get_violation_codes(cluster) == set()
 
 
+@pytest.mark.simulated
 def test_parcel_tells_a_satellite_without_a_gauge_which_plans_have_begun(job):
     cluster = build_cluster(job)
     run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))

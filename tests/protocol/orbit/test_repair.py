@@ -4,9 +4,8 @@ import dataclasses
 
 import numpy as np
 import pytest
-from checker.recording import Recording, get_codes
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -15,17 +14,21 @@ from orbit_support import (
     list_records,
     wrap_function,
 )
-from world_support import build_rate_fault
+from support.orbit_scripts import finish_job
+from support.recording import Recording, get_codes
+from support.true_worlds import build_rate_fault
 
-from orbital_rebalancer.checker.commit_log import LogReplay
-from orbital_rebalancer.checker.summary import _bound_fault_counts, _sum_hop_energy
-from orbital_rebalancer.protocol import model_server
-from orbital_rebalancer.protocol.epoch import EpochOutcome
+from orbital_rebalancer.checker.log.commit_log import LogReplay
+from orbital_rebalancer.checker.summary.values import _bound_fault_counts, _sum_hop_energy
+from orbital_rebalancer.protocol.leading import model_server
+from orbital_rebalancer.protocol.leading.epoch import EpochOutcome
 from orbital_rebalancer.protocol.orbit import repair
-from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.satellite.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
 from orbital_rebalancer.records.history import Published
 from orbital_rebalancer.records.log import Commit, Plan, Succession
+
+pytestmark = pytest.mark.simulated
 
 CUT_S = 5.0
 """While the satellites train in the first round."""
@@ -42,12 +45,6 @@ class LossyPlanner(ScriptedPlanner):
 @pytest.fixture
 def job(tmp_path):
     return build_mesh_job(tmp_path, **{"training.horizon_s": 45})
-
-
-def finish_job(cluster):
-    while cluster.run_step():
-        pass
-    return cluster
 
 
 def run_lossy_job(job, faults, standbys=()):

@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -14,7 +14,7 @@ from orbit_support import (
     wrap_function,
     write_contacts,
 )
-from protocol.orbit.test_failed_leaders import (
+from support.orbit_scripts import (
     list_holders,
     list_parcels,
     list_station_rows,
@@ -23,15 +23,17 @@ from protocol.orbit.test_failed_leaders import (
     write_rows,
 )
 
-from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit import lease_manager, tenure
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
+from orbital_rebalancer.protocol.ground.version_store import VersionStore
+from orbital_rebalancer.protocol.leading.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit import leader_outbox, lease_manager
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
-from orbital_rebalancer.protocol.version_store import VersionStore
 from orbital_rebalancer.records.chain import ChainResolver
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.log import Commit, Lease, Succession
+
+pytestmark = pytest.mark.simulated
 
 LEADER_CRASH = build_fault("crash", (0,), 45, 9000)
 UPLINK_S = 160
@@ -98,11 +100,11 @@ def test_leader_deposits_a_checkpoint_that_it_downlinks_itself(tmp_path, monkeyp
     assert (list_grantees(cluster), list_uplinks(cluster)) == ([0, 3], [])
     assert list_parcels(cluster, "CheckpointOrder")
     assert get_violation_codes(cluster) == set()
-    monkeypatch.setattr(tenure, "MIN_RELAY_COUNT", 0)
+    monkeypatch.setattr(leader_outbox, "MIN_RELAY_COUNT", 0)
     assert list_uplinks(run_job(job, [LEADER_CRASH]))
 
 
-def test_next_keeper_is_asked_if_the_first_has_failed(tmp_path):
+def test_next_checkpoint_holder_is_asked_if_the_first_has_failed(tmp_path):
     rows = [f"sat{i},sat{j},0,9000,1e9,1e9" for i in range(4) for j in range(i)]
     rows += ["gs0,sat2,0,45,250e3,1e9", "gs1,sat3,45,9000,250e3,1e9"]
     settings = {"training.horizon_s": 160, "planner.policy": "none"}
@@ -172,14 +174,14 @@ def test_uplink_ends_when_the_silent_leader_reports_again(tmp_path, monkeypatch)
     assert get_violation_codes(cluster) == set()
 
 
-def test_intermittent_leader_hands_over(job):
+def test_intermittent_leader_transfers_leadership(job):
     faults = [build_fault("pause", (0,), start_s, start_s + 0.5) for start_s in range(15, 120, 3)]
     cluster = run_planned_job(job, faults)
     assert "handover" in dict.fromkeys(cause for _, cause in list_successions(cluster))
     assert max(list_version_times_s(cluster)) > 100
 
 
-def test_handover_does_not_wait_after_a_relay_has_failed(tmp_path):
+def test_leadership_transfer_does_not_wait_after_a_relay_has_failed(tmp_path):
     rows = ["sat0,sat2,0,9000,1e9", "sat2,sat1,0,9000,1e9", "sat0,sat3,0,9000,1e9"]
     rows += ["sat3,sat1,3000,9000,1e9", "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
@@ -221,8 +223,8 @@ def test_checker_rejects_a_rescuer_that_starts_from_an_uncommitted_entry(job, mo
     @wrap_function(monkeypatch, OrbitRole, "_handle_wake")
     def pose_as_rescuer(original, role, *arguments):
         yield from original(role, *arguments)
-        if role._state.tenure and role._state.tenure.cause == "takeover":
-            role._state.tenure.cause = "rescue"
+        if role._state.leader_state and role._state.leader_state.cause == "takeover":
+            role._state.leader_state.cause = "rescue"
 
     cluster = build_cluster(job, [LEADER_CRASH], ScriptedPlanner(job.planner, standbys=(1,)))
     while cluster.run_step():

@@ -4,7 +4,7 @@ import os
 from random import Random
 
 import pytest
-from orbit_support import (
+from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
@@ -19,6 +19,8 @@ from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.scenario.faults import LIVE_DISK_FAULT_KINDS, Fault
+
+pytestmark = pytest.mark.simulated
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""

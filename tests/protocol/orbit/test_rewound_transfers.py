@@ -1,8 +1,10 @@
-"""The checker's verdict on the transfers of a plan whose second commit has no reports."""
+"""The checker's verdict on the transfers of a plan that is committed twice."""
 
 import dataclasses
 
-from orbit_support import (
+import pytest
+from msgspec.structs import replace
+from support.orbit_jobs import (
     build_cluster,
     build_mesh_job,
     get_violation_codes,
@@ -10,10 +12,14 @@ from orbit_support import (
     wrap_function,
 )
 
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.orbit import orbit_leader
-from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
+from orbital_rebalancer.protocol.satellite.partial_sum import PartialSum
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.records.history import ReceiptIssued
+from orbital_rebalancer.records.log import Commit, Succession
+
+pytestmark = pytest.mark.simulated
 
 PLAN_EPOCH = 3
 
@@ -55,3 +61,35 @@ def test_handoff_of_a_transfer_closed_by_a_restart_is_a_violation(tmp_path, monk
     cluster.start_leader()
     cluster.run_until_epoch(PLAN_EPOCH + 2)
     assert "unplanned-handoff" in get_violation_codes(cluster)
+
+
+def test_handoffs_after_a_lost_commit_are_verified_without_a_succession(tmp_path, monkeypatch):
+    cluster = build_cluster(build_mesh_job(tmp_path, **{"ground.archive": False}))
+    while len(list_records(cluster, Commit)) < 3:
+        cluster.run_step()
+    lost_commit, begin_leadership = list_records(cluster, Commit)[-1], OrbitLeader._begin_leadership
+    assert len(lost_commit.handoffs)
+
+    def close_plan_without_succession(self, *arguments):
+        if self._replica.has_open_plan:
+            yield from self._close_open_plan()
+        else:
+            yield from begin_leadership(self, *arguments)
+
+    monkeypatch.setattr(OrbitLeader, "_begin_leadership", close_plan_without_succession)
+    cluster.start_leader()
+    while cluster.run_step():
+        pass
+    assert "restart" not in [record.cause for record in list_records(cluster, Succession)]
+    commits = list_records(cluster, Commit)[3:]
+    assert commits[0].epoch == lost_commit.epoch
+    commit = next(commit for commit in commits if len(commit.handoffs))
+    assert commit.handoff_epochs.min() <= lost_commit.epoch, "the transfer has stayed open"
+    assert get_violation_codes(cluster) == set()
+    cluster.events[:] = [
+        replace(event, ranges=[])
+        if type(event) is ReceiptIssued and event.epoch == commit.epoch
+        else event
+        for event in cluster.events
+    ]
+    assert "missing-receipt" in get_violation_codes(cluster)

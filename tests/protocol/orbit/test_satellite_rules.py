@@ -3,19 +3,22 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from orbit_support import build_cluster, build_mesh_job, wrap_function
+from support.orbit_jobs import build_cluster, build_mesh_job, wrap_function
 
-from orbital_rebalancer.protocol import admission, satellite
 from orbital_rebalancer.protocol.messages import (
     LeaseHeader,
     PlanHeader,
     PlanMessage,
     Tag,
 )
-from orbital_rebalancer.protocol.plan_parts import pack_parts
-from orbital_rebalancer.protocol.retention import OWNED, RECLAIMABLE, RETAINED
+from orbital_rebalancer.protocol.plan_parts import RowTables, pack_parts
+from orbital_rebalancer.protocol.satellite import admission
+from orbital_rebalancer.protocol.satellite import state_machine as satellite
+from orbital_rebalancer.protocol.state.retention import OWNED, RECLAIMABLE, RETAINED
 from orbital_rebalancer.records.arrays import DISPATCH, HOP, PLAN_NODE, RECEIPT_REQUEST, HopKind
 from orbital_rebalancer.records.history import Sent
+
+pytestmark = pytest.mark.simulated
 
 LEADER, MEMBER = 0, 1
 EPOCH_S = 10.0
@@ -49,10 +52,7 @@ class Member:
             nodes=np.array([(MEMBER, 1, True, 60.0, 0.0, 0.0)], PLAN_NODE),
             sample_counts=np.zeros((1, 10), int),
             row_counts=np.array([[1, len(owned), 0, 0]]),
-            hops=hops,
-            owned=owned,
-            dispatches=np.zeros(0, DISPATCH),
-            receipt_requests=np.zeros(0, RECEIPT_REQUEST),
+            row_tables=RowTables(hops, owned, np.zeros(0, DISPATCH), np.zeros(0, RECEIPT_REQUEST)),
         )
         lease = LeaseHeader(1, LEADER, 0.0, delivered_epoch, [], {})
         header = PlanHeader(bytes([epoch]), b"", start_s, start_s + EPOCH_S, 0, 0, lease=lease)
@@ -69,7 +69,7 @@ class Member:
         return any(first <= self.tile < stop for first, stop in held)
 
 
-def forget_newer_notices(patch):
+def forget_newer_renewals(patch):
     @wrap_function(patch, admission, "_apply_lease_header")
     def apply_lease_header(original, account, lease, satellite):
         return replace(original(account, lease, satellite), delivered_epoch=lease.delivered_epoch)
@@ -91,7 +91,7 @@ def test_other_fork_does_not_delete_a_tile_with_a_receipt(job, monkeypatch):
 
     assert keeps_tile()
 
-    def skip_pin(self, execution):
+    def skip_pin(self, execution, excess_captures):
         yield from ()
         return True
 
@@ -131,7 +131,7 @@ def test_copy_of_an_abandoned_fork_is_freed(job, monkeypatch):
 
 
 @pytest.mark.parametrize("has_stale_disk", [False, True])
-def test_fork_with_an_older_notice_does_not_delete_a_verified_tile(
+def test_fork_with_an_older_renewal_does_not_delete_a_verified_tile(
     job, monkeypatch, has_stale_disk
 ):
     def keeps_tile():
@@ -145,7 +145,7 @@ def test_fork_with_an_older_notice_does_not_delete_a_verified_tile(
         return member.has_tile()
 
     assert keeps_tile()
-    forget_newer_notices(monkeypatch)
+    forget_newer_renewals(monkeypatch)
     assert not keeps_tile()
 
 

@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.files import replace_file, sync_path
-from orbital_rebalancer.base.parallel import call_in_worker
+from orbital_rebalancer.base.processes.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.compat.conversion.client_states import convert_client_states
 from orbital_rebalancer.compat.conversion.etcd_keys import convert_etcd_keys
@@ -20,11 +20,11 @@ from orbital_rebalancer.compat.conversion.unstarted_host import (
     convert_unstarted_host,
     is_unstarted_host,
 )
+from orbital_rebalancer.jobs.identity import HostOptions, read_identity, write_identity
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
-from orbital_rebalancer.runs.identity import HostOptions, read_identity, write_identity
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.scenario.schema import Scenario
 

@@ -7,13 +7,16 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.checker.run_files import read_log_head
+from orbital_rebalancer.jobs.identity import RunIdentity, read_identity, write_identity
 from orbital_rebalancer.records.log import Genesis, decode_log_record
-from orbital_rebalancer.runs.identity import RunIdentity, read_identity, write_identity
-from orbital_rebalancer.runs.log_guard import build_violation
+from orbital_rebalancer.records.run_files import read_log_head
+from orbital_rebalancer.results.log_guard import build_violation
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.history_handover import delete_handovers, list_handovers
-from orbital_rebalancer.runtime.tensor_replication import open_handover_log
+from orbital_rebalancer.runtime.replication.history_upload import (
+    delete_result_uploads,
+    list_result_uploads,
+)
+from orbital_rebalancer.runtime.replication.tensor_replication import open_result_upload_log
 from orbital_rebalancer.storage.commit_log import LogCorruptError
 
 _LOGS_PREFIX = "/orbital-rebalancer/1/"
@@ -50,7 +53,7 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
             if not is_older_genesis(old_log.read_entry(0).payload, identity):
                 return identity.run_id
             _save_debits(log, run_name)
-            _copy_handovers(old, new := log.select_log(run_id))
+            _copy_result_uploads(old, new := log.select_log(run_id))
             with contextlib.closing(new.open_etcd_log()) as new_log:
                 restore_run(new_log, run_name, old_log)
         except LogCorruptError:
@@ -58,7 +61,7 @@ def _move_logs(log: StoppedLog, identity: RunIdentity) -> str:
                 raise
             return identity.run_id
         old_log.delete_log()
-    delete_handovers(old.deployment, log.scenario)
+    delete_result_uploads(old.deployment, log.scenario)
     return run_id
 
 
@@ -96,11 +99,15 @@ def _save_debits(log: StoppedLog, run_name: str) -> None:
         sync_path(log.directory.root)
 
 
-def _copy_handovers(old: StoppedLog, new: StoppedLog) -> None:
-    for name in list_handovers(old.deployment):
+def _copy_result_uploads(old: StoppedLog, new: StoppedLog) -> None:
+    for name in list_result_uploads(old.deployment):
         with (
-            contextlib.closing(open_handover_log(old.deployment, old.scenario, name)) as source,
-            contextlib.closing(open_handover_log(new.deployment, new.scenario, name)) as target,
+            contextlib.closing(
+                open_result_upload_log(old.deployment, old.scenario, name)
+            ) as source,
+            contextlib.closing(
+                open_result_upload_log(new.deployment, new.scenario, name)
+            ) as target,
         ):
             if source.get_length():
                 target.restore_log(source, b"")

@@ -6,14 +6,14 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.jobs.identity import HostOptions
+from orbital_rebalancer.jobs.outputs import read_json
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import read_disk_damage, read_injected_faults
-from orbital_rebalancer.runs.identity import HostOptions
-from orbital_rebalancer.runs.log_guard import read_stored_payloads
-from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.runtime.topology import ClusterTopology
+from orbital_rebalancer.results.fault_history import read_disk_damage, read_injected_faults
+from orbital_rebalancer.results.log_guard import read_stored_payloads
+from orbital_rebalancer.runtime.hosts.topology import ClusterTopology
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 
 

@@ -4,7 +4,7 @@ import struct
 
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
-from orbital_rebalancer.runtime.gauge_file import (
+from orbital_rebalancer.runtime.files.gauge_file import (
     GAUGE_FILE_NAME,
     SLOT_BYTES,
     SLOT_VERSION,

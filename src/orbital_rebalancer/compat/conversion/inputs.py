@@ -5,18 +5,18 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.legacy_readers import select_readers
-from orbital_rebalancer.checker.run_files import read_log_head
 from orbital_rebalancer.compat.conversion.fault_checkpoint import require_old_disks
 from orbital_rebalancer.compat.conversion.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.compat.conversion.stored_readers import read_first_format_version
 from orbital_rebalancer.compat.conversion.unchanged_job import require_unchanged_job
+from orbital_rebalancer.jobs.identity import STOPPING_KEYS, HostOptions, read_identity
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.job_setup import build_job, load_profile
+from orbital_rebalancer.jobs.snapshot_writer import store_inputs
+from orbital_rebalancer.jobs.stored_settings import read_accepted_settings
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.identity import STOPPING_KEYS, HostOptions, read_identity
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.job_setup import build_job, load_profile
-from orbital_rebalancer.runs.log_guard import raise_entry_violation
-from orbital_rebalancer.runs.snapshot_writer import store_inputs
-from orbital_rebalancer.runs.stored_settings import read_accepted_settings
+from orbital_rebalancer.records.run_files import read_log_head
+from orbital_rebalancer.results.log_guard import raise_entry_violation
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario

@@ -7,15 +7,15 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.jobs.user_code import (
+from orbital_rebalancer.jobs.fingerprint import (
+    hash_module,
+)
+from orbital_rebalancer.jobs.outputs import read_json
+from orbital_rebalancer.jobs.snapshot.user_code import (
     find_user_code,
     list_root_modules,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import (
-    hash_module,
-)
-from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.schema import Scenario
 
 MODULE_RECORD_DIRECTORY = "modules"

@@ -4,15 +4,15 @@ from dataclasses import replace
 
 import msgspec
 
-from orbital_rebalancer.checker.run_files import read_contacts
 from orbital_rebalancer.compat.conversion.stored_readers import (
     read_first_format_version,
     select_stored_readers,
 )
 from orbital_rebalancer.constellation.contacts import ContactPlan
+from orbital_rebalancer.jobs.identity import read_identity
+from orbital_rebalancer.jobs.inputs import Inputs, load_inputs
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.records.run_files import read_contacts
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.stored import read_stored_scenario

@@ -6,14 +6,14 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.compat.conversion.relocation import read_relocated_scenario
 from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
 from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.jobs.fingerprint import has_input_hash
+from orbital_rebalancer.jobs.identity import read_identity
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import has_input_hash
-from orbital_rebalancer.runs.identity import read_identity
-from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.records.run_files import read_contacts, read_world
+from orbital_rebalancer.results.log_reader import read_genesis
 from orbital_rebalancer.scenario.validation import get_input_paths
 
 HASHED_KEYS = ("constellation.elements", "constellation.overrides")

@@ -10,20 +10,20 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.compat.conversion.directory import needs_conversion
 from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import (
+from orbital_rebalancer.jobs.fingerprint import (
     JobDescription,
     describe_user_code,
     has_input_hash,
     hash_dataset,
 )
-from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.jobs.identity import read_identity
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.initial_split import load_run_dataset
+from orbital_rebalancer.training.models.initial_split import load_run_dataset
 
 
 def read_run_scenario(directory: RunDirectory) -> Scenario:

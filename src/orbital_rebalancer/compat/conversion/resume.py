@@ -5,10 +5,10 @@ from typing import Any
 
 from orbital_rebalancer.compat.conversion.directory import convert_run, needs_conversion
 from orbital_rebalancer.compat.conversion.relocation import read_relocated_scenario
-from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.jobs.identity import read_identity
+from orbital_rebalancer.results.status import require_run_directory
 from orbital_rebalancer.runs.resume import build_request, find_final_summary, resume_run
 from orbital_rebalancer.runs.run import ProgressCallback
-from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.scenario.loader import Overrides
 from orbital_rebalancer.transport.credentials import read_secret
 

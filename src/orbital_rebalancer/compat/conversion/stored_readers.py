@@ -5,8 +5,8 @@ from contextlib import AbstractContextManager, suppress
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.compat.reading.history_formats import read_history_format
+from orbital_rebalancer.jobs.identity import read_identity
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.identity import read_identity
 
 
 def select_stored_readers(directory: RunDirectory) -> AbstractContextManager[None]:

@@ -7,30 +7,30 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.compat.conversion.module_records import (
     list_changed_modules,
     list_refused_hashes,
 )
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.jobs.user_code import find_loaded_modules, find_user_code
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.runs.fingerprint import (
+from orbital_rebalancer.jobs.fingerprint import (
     Fingerprinter,
     JobDescription,
     has_input_hash,
     hash_module,
 )
-from orbital_rebalancer.runs.identity import HostOptions, is_resumable_key, read_identity
-from orbital_rebalancer.runs.log_reader import read_genesis
-from orbital_rebalancer.runs.stored_inputs import refuse_changes
-from orbital_rebalancer.runs.stored_job_checks import list_world_changes
-from orbital_rebalancer.runs.stored_settings import read_accepted_settings
-from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
+from orbital_rebalancer.jobs.identity import HostOptions, is_resumable_key, read_identity
+from orbital_rebalancer.jobs.snapshot.user_code import find_loaded_modules, find_user_code
+from orbital_rebalancer.jobs.stored_inputs import refuse_changes
+from orbital_rebalancer.jobs.stored_job_checks import describe_changed_inputs, list_world_changes
+from orbital_rebalancer.jobs.stored_settings import read_accepted_settings
+from orbital_rebalancer.jobs.table_comments import REQUIRED_COLUMNS
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import open_log
+from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.results.log_reader import read_genesis
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.weight_signatures import find_changed_tensor
+from orbital_rebalancer.training.models.weight_signatures import find_changed_tensor
 
 
 def require_unchanged_job(directory: RunDirectory, options: HostOptions, job: Job) -> None:
@@ -108,12 +108,6 @@ def _get_import_root(module_name: str, path: Path) -> Path:
     return path.parents[module_name.count(".") + (path.stem == "__init__")]
 
 
-def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
-    inputs = get_input_paths(job.scenario)
-    paths = [path for key, path in inputs.items() if key.startswith(key_prefixes)]
-    return f"{subject} from {' or '.join(paths) or 'this release'} differ from the recorded ones"
-
-
 def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
     """Format version 1 recorded no hash per input, so compare what it derived from them."""
     if not directory.commit_log.exists():
@@ -122,11 +116,11 @@ def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
         if next(entries, None) is None:
             return
     if not np.array_equal(read_genesis(directory).initial_counts, job.initial_counts):
-        yield _describe_changed_inputs(job, "the label counts", "data.", "constellation.")
+        yield describe_changed_inputs(job, "the label counts", "data.", "constellation.")
         return
     for satellite in np.flatnonzero(job.initial_counts.sum(axis=1)).tolist():
         path = directory.get_satellite_directory(satellite) / get_segment_name(0)
         expected = next(job.archive.render_chunks(job.archive.list_tiles(satellite))).tobytes()
         if path.exists() and path.read_bytes().startswith(expected):
             return  # Disk faults may have damaged the other stores.
-    yield _describe_changed_inputs(job, "the tiles", "data.source")
+    yield describe_changed_inputs(job, "the tiles", "data.source")

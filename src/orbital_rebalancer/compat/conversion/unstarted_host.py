@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.compat.conversion.etcd_keys import is_older_genesis
 from orbital_rebalancer.compat.reading.run_ids import derive_run_id
+from orbital_rebalancer.jobs.identity import HostOptions, read_identity
+from orbital_rebalancer.jobs.inputs import load_inputs
+from orbital_rebalancer.jobs.job_setup import prepare_job, store_job
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME
 from orbital_rebalancer.runs.host_directory import discard_unstarted_state, store_settings
-from orbital_rebalancer.runs.identity import HostOptions, read_identity
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.job_setup import prepare_job, store_job
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog

@@ -7,15 +7,14 @@ from itertools import chain
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
-from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.compat.reading.history_formats import read_history_format
 from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.facts import Charge, ChargedLoad
 from orbital_rebalancer.records.history import LoadDebited
 from orbital_rebalancer.records.log import decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runtime.history_scanner import find_events
+from orbital_rebalancer.records.run_files import list_history_files, read_replicated_debits
+from orbital_rebalancer.runtime.faults.history_scanner import find_events
 
 FIRST_CHARGE_FORMAT_VERSION = 8
 OLDER_CHARGE_KEY = "before format 8"

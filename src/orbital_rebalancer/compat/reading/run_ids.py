@@ -3,8 +3,8 @@
 import contextlib
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import open_log
 
 JOINED_LOG_FILE = "log-id"
 """On one of several hosts, format version 7 recorded the first leader in this file."""

@@ -10,7 +10,7 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.datasets.capture import ImagingPlan, divide_by_shares
 from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.fedbuff.state import advance_exchange
-from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.exchange import BufferedUpdate, ExchangeOutcome, ExchangeState
@@ -38,12 +38,10 @@ class FedBuffForecast(msgspec.Struct, frozen=True, kw_only=True):
     energy_wh: float
 
 
-def _predict_outcome(
-    state: ExchangeState, schedule: Schedule, buffer_size: int, version: int
-) -> ExchangeOutcome:
+def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> ExchangeOutcome:
     if not (schedule.exchange and schedule.recipe):
         return ExchangeOutcome()
-    sessions = schedule.exchange.sessions
+    sessions, step_size = schedule.exchange.sessions, schedule.exchange.step_size
     arrivals = tuple(
         BufferedUpdate(
             satellite=satellite,
@@ -55,12 +53,12 @@ def _predict_outcome(
         for satellite, epoch in sessions[["satellite", "update_epoch"]].tolist()
         if epoch
     )
-    updates = (state.buffer + arrivals)[:buffer_size]
+    updates = (state.buffer + arrivals)[:step_size]
     applied = [(*item.key, version - item.base_version, 1.0) for item in updates]
     return ExchangeOutcome(
         confirmed=tuple(sessions["satellite"][sessions["base_epoch"] > 0].tolist()),
         arrivals=arrivals,
-        applied=tuple(applied) if len(applied) == buffer_size else (),
+        applied=tuple(applied) if len(applied) == step_size else (),
     )
 
 
@@ -91,7 +89,7 @@ def forecast_fedbuff(
         if schedule.deadline_s > horizon_s:
             snapshot = replace(snapshot, time_s=horizon_s)
             break
-        outcome = _predict_outcome(state, schedule, planner.buffer_size, snapshot.round_count)
+        outcome = _predict_outcome(state, schedule, snapshot.round_count)
         senders = schedule.hops["source"][schedule.hops["kind"] == HopKind.REDUCE]
         reported = np.isin(np.arange(world.satellite_count), senders)
         state = advance_exchange(

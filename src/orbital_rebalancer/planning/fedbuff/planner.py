@@ -8,6 +8,7 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.fedbuff.sessions import SessionCosts, SessionScheduler
+from orbital_rebalancer.planning.fedbuff.step_size import choose_step_size
 from orbital_rebalancer.planning.fedbuff.transfers import TransferScheduler
 from orbital_rebalancer.planning.policies.registry import get_initial_counts
 from orbital_rebalancer.planning.scheduling.waiting import (
@@ -65,6 +66,7 @@ class FedBuffPlanner:
             )
 
         self.buffer_size, self.costs = buffer_size, build_costs(recipe)
+        self._imaging = profile.imaging
         self._first_costs = build_costs(replace(recipe, omits_model=is_preinstalled))
         self._transfers = TransferScheduler(
             scenario, world, label_counts, class_names, profile, recipe
@@ -83,13 +85,15 @@ class FedBuffPlanner:
                 f"{self.costs.cost.update_bits / 8:g} bytes, which fits into no ground contact"
             )
         state = snapshot.exchange or ExchangeState.build_empty(world.satellite_count)
+        step_size = choose_step_size(self.buffer_size, world, self._imaging, snapshot, state)
         schedule = None
-        if snapshot.time_s >= state.next_transfer_s and len(state.buffer) < self.buffer_size:
+        if snapshot.time_s >= state.next_transfer_s and len(state.buffer) < step_size:
             schedule, next_transfer_s = self._transfers.schedule_epoch(snapshot)
             state = replace(state, next_transfer_s=next_transfer_s)
         if schedule is None:
             costs = self.costs if snapshot.round_count else self._first_costs
-            schedule = SessionScheduler(scenario, world, costs, snapshot, state).build_schedule()
+            scheduler = SessionScheduler(scenario, world, costs, snapshot, state, step_size)
+            schedule = scheduler.build_schedule()
         require_budget(training.energy_budget_wh, world, snapshot, schedule)
         return schedule
 

@@ -103,16 +103,17 @@ class SessionScheduler:
         costs: SessionCosts,
         snapshot: PlannerInput,
         state: ExchangeState,
+        step_size: int,
     ) -> None:
         self._scenario, self._world, self._snapshot, self._state = scenario, world, snapshot, state
         self._recipe, self._cost, self._broadcast_byte_count = costs
         self._bits_per_byte = self._cost.broadcast_bits / self._broadcast_byte_count
         self._ground_s = scenario.ground.round_overhead_s + self._cost.server_s + MARGIN_S
-        self._tile_counts = snapshot.held_counts.sum(axis=1)
+        self._tile_counts, self._step_size = snapshot.held_counts.sum(axis=1), step_size
 
     def build_schedule(self) -> Schedule:
         start_s, training = self._snapshot.time_s, self._scenario.training
-        missing_count = training.get_buffer_size(len(self._tile_counts)) - len(self._state.buffer)
+        missing_count = self._step_size - len(self._state.buffer)
         min_deadline_s = start_s + self._ground_s
         if missing_count <= 0:
             return self._convert_sessions([], min_deadline_s)
@@ -344,6 +345,8 @@ class SessionScheduler:
             transfers=np.zeros(0, TRANSFER),
             recipe=self._recipe,
             exchange=Exchange(
-                sessions=np.array(rows, SESSION), next_transfer_s=self._state.next_transfer_s
+                sessions=np.array(rows, SESSION),
+                next_transfer_s=self._state.next_transfer_s,
+                step_size=self._step_size,
             ),
         )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.forecast.snapshots import apply_transfers, delay_snapshot
 from orbital_rebalancer.planning.policies.registry import build_policy, read_table_counts
 from orbital_rebalancer.planning.redistribution import count_free_tiles
 from orbital_rebalancer.planning.restoration_planner import (
@@ -20,9 +21,8 @@ from orbital_rebalancer.planning.restoration_planner import (
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
-from orbital_rebalancer.planning.snapshots import apply_transfers, delay_snapshot
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.exchange import SESSION, Exchange
@@ -55,7 +55,7 @@ class TransferScheduler:
         )
         self._policy = build_policy(scenario.planner.policy, label_counts, table_counts)
         self._predictor = build_predictor(scenario, profile, recipe)
-        self._budget = EnergyBudget(world, scenario.training)
+        self._budget = BatteryAllocation(world, scenario.training)
         self._router = Router(world, scenario.data.tile_bytes)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:

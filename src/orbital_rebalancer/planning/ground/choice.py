@@ -10,17 +10,17 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.planning.explain import (
+from orbital_rebalancer.planning.forecast.explain import (
     Alternative,
     EnergyPoint,
     PlanExplanation,
     explain_plan,
 )
-from orbital_rebalancer.planning.forecast import Forecast
+from orbital_rebalancer.planning.forecast.run_forecast import Forecast
 from orbital_rebalancer.planning.ground.forecast import GroundRollout
 from orbital_rebalancer.planning.ground.planner import GroundPlanner, decode_ground_state
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.selection import select_first_decision
+from orbital_rebalancer.planning.search.selection import select_first_decision
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 

@@ -19,10 +19,15 @@ from orbital_rebalancer.planning.ground.routes import (
     Request,
     reserve_request,
 )
-from orbital_rebalancer.planning.restoration_planner import SPENDABLE_ENERGY_SHARE
+from orbital_rebalancer.planning.restoration_planner import (
+    RESERVED_HOP_COUNT,
+    SPENDABLE_ENERGY_SHARE,
+)
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.packing import continue_transfers
 from orbital_rebalancer.planning.routing.paths import label_components
 from orbital_rebalancer.planning.routing.reservations import Reservations
+from orbital_rebalancer.planning.routing.restoration import restore_missing_tiles
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.control_size import reserve_sizes
@@ -72,6 +77,14 @@ def _delay_busy_links(links: Links, snapshot: PlannerInput) -> Links:
     return links._replace(start_s=start_s).select(start_s < links.end_s)
 
 
+def _reserve_restorations(state: RoutingState, reservations: Reservations) -> None:
+    """Continue the partial tiles from the archive, and then send further ones."""
+    rows = state.open_transfers.rows
+    transfers = replace(state.open_transfers, rows=rows[rows["source"] >= len(state.held_counts)])
+    continue_transfers(replace(state, open_transfers=transfers), reservations)
+    restore_missing_tiles(state, reservations)
+
+
 class _FreeLinkSearch(ForestSearch):
     """A plan or a report on a reserved link would displace tiles."""
 
@@ -95,11 +108,12 @@ class DownlinkScheduler:
         return float(links.start_s[links.start_s > time_s].min(initial=time_s + MAX_WAIT_S))
 
     def schedule_downlinks(
-        self, snapshot: PlannerInput, max_class_count: int, polls_all: bool
+        self, snapshot: PlannerInput, max_class_count: int, polls_all: bool, has_uplinks: bool
     ) -> Schedule | None:
         """Return an epoch without a round, or None if no free downlink leads to any satellite.
 
-        Unless polls_all, its plan goes only to the satellites that the tiles need.
+        Unless polls_all, its plan goes only to the satellites that the tiles need. With
+        has_uplinks, it also restores lost tiles, and the epoch lasts until their uplinks end.
         """
         time_s, count = snapshot.time_s, self._count
         links = self._list_links(snapshot, time_s + MIN_FOREST_S)
@@ -111,7 +125,11 @@ class DownlinkScheduler:
         requests = self._select_requests(snapshot, None, window_s, max_class_count)
         contacts = self._world.contacts.rows[[key for item in requests for key in item.contacts]]
         transfer_counts = np.bincount(contacts["source"], minlength=count)
-        if requests and len(downlinks.contact):
+        if has_uplinks:
+            transfer_counts += RESERVED_HOP_COUNT * np.count_nonzero(
+                snapshot.missing_counts, axis=1
+            )
+        elif requests and len(downlinks.contact):
             is_needed = (transfer_counts > 0) | polls_all
             is_needed[downlinks.source] = True
             if draft := self._draft_plan(snapshot, is_needed, transfer_counts, 0.0):
@@ -123,7 +141,9 @@ class DownlinkScheduler:
         max_wait_s = self._scenario.training.contact_wait_s if may_wait else 0.0
         transfer_counts = np.maximum(transfer_counts, 1)
         if draft := self._draft_plan(snapshot, np.ones(count, bool), transfer_counts, max_wait_s):
-            reservations = self._build_reservations(snapshot, draft, window_s)[1]
+            state, reservations = self._build_reservations(snapshot, draft, window_s, has_uplinks)
+            if has_uplinks:  # They come first, because a full plan drops its last transfers.
+                _reserve_restorations(state, reservations)
             for request in self._select_requests(snapshot, draft, window_s, max_class_count):
                 reserve_request(reservations, request)
             return self._build_schedule(snapshot, draft, reservations)
@@ -135,23 +155,25 @@ class DownlinkScheduler:
         max_s = max(MAX_WINDOW_TILE_COUNT * tile_s, MAX_WINDOW_S)
         return float(min(max(time_s / 2, min_s), max_s, 2 * MAX_WAIT_S))
 
-    def _list_links(self, snapshot: PlannerInput, end_s: float) -> Links:
+    def _list_links(self, snapshot: PlannerInput, end_s: float, has_uplinks: bool = False) -> Links:
         links = get_leader_links(self._world, snapshot, snapshot.time_s, end_s)
-        links = links.select((links.source < self._count) & (links.rate_bps > 0))
+        links = links.select(((links.source < self._count) | has_uplinks) & (links.rate_bps > 0))
         return _delay_busy_links(links, snapshot)
 
     def _list_route_links(
-        self, snapshot: PlannerInput, plan_end_s: float, window_s: float
+        self, snapshot: PlannerInput, plan_end_s: float, window_s: float, has_uplinks: bool
     ) -> Links:
         """Return the links that are open during the plan, and later downlinks that they lead to."""
         world, count, open_s = self._world, self._count, plan_end_s + MIN_FOREST_S
         counts = count_class_tiles(snapshot)
         is_scarce = counts.min() < SCARCE_SHARE * counts.mean()
-        links = self._list_links(snapshot, open_s + is_scarce * LOOKAHEAD_S)
+        links = self._list_links(snapshot, open_s + is_scarce * LOOKAHEAD_S, has_uplinks)
         is_open = links.start_s < open_s
         labels = label_components(links.select(is_open), len(world.node_names))
         is_later = (links.target >= count) & np.isin(labels[links.source], labels[count:])
         ends_s = np.maximum(links.start_s * ~is_open, plan_end_s) + window_s
+        last_uplink_s = (plan_end_s + self._scenario.training.horizon_s) / 2  # A receipt follows.
+        ends_s = np.where(links.source >= count, ends_s.clip(max=last_uplink_s), ends_s)
         links = links._replace(end_s=np.minimum(links.end_s, ends_s.clip(max=world.contacts.end_s)))
         return links.select(is_open | is_later)
 
@@ -201,7 +223,11 @@ class DownlinkScheduler:
         return replace(snapshot, silent=snapshot.silent & ~is_busy)
 
     def _build_reservations(
-        self, snapshot: PlannerInput, draft: RoundDraft | None, window_s: float
+        self,
+        snapshot: PlannerInput,
+        draft: RoundDraft | None,
+        window_s: float,
+        has_uplinks: bool = False,
     ) -> tuple[RoutingState, Reservations]:
         """Without draft, every satellite that is no suspect is assumed to have its plan at once."""
         world, time_s, count = self._world, snapshot.time_s, self._count
@@ -210,11 +236,11 @@ class DownlinkScheduler:
         if draft is not None:
             margins_wh, starts_s = draft.margins_wh, draft.forest.arrivals_s[:count]
             plan_end_s = draft.forest.deadline_s
-        links = self._list_route_links(snapshot, plan_end_s, window_s)
+        links = self._list_route_links(snapshot, plan_end_s, window_s, has_uplinks)
         end_s = float(links.end_s.max(initial=plan_end_s))
-        sent_counts = count_transferred(
+        sent_counts, _, restored_counts = count_transferred(
             snapshot.open_transfers.list_unsettled(), snapshot.held_counts.shape
-        )[0]
+        )
         state = RoutingState(
             start_s=time_s,
             end_s=end_s,
@@ -222,7 +248,7 @@ class DownlinkScheduler:
             window_end_s=np.full(count, end_s),
             reserved_hops=np.zeros(0, HOP) if draft is None else draft.hops,
             held_counts=snapshot.held_counts - sent_counts,
-            missing_counts=snapshot.missing_counts,
+            missing_counts=snapshot.missing_counts - restored_counts,
             free_tile_counts=np.zeros(count, np.int64),
             energy_budgets_wh=SPENDABLE_ENERGY_SHARE * margins_wh.clip(0),
             failed_links=snapshot.failed_links,
@@ -252,7 +278,9 @@ class DownlinkScheduler:
 
         def build_prefix(count: int) -> Schedule:
             tables = hops[hops["transfer"] < count], transfers[:count], spans[:count]
-            return draft.build_schedule(snapshot, PackedTransfers(FlowPlan(), *tables))
+            schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan(), *tables))
+            uplink_ends_s = tables[0]["end_s"][tables[0]["source"] >= self._count]
+            return replace(schedule, deadline_s=uplink_ends_s.max(initial=schedule.deadline_s))
 
         if (budget_wh := self._scenario.training.energy_budget_wh) is None:
             return build_prefix(len(transfers))

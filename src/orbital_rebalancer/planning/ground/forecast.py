@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.capture import expect_captures
-from orbital_rebalancer.planning.forecast import MIN_INTERVAL_RATIO, Forecast, Phase
+from orbital_rebalancer.planning.forecast.move_details import describe_transfers
+from orbital_rebalancer.planning.forecast.run_forecast import MIN_INTERVAL_RATIO, Forecast, Phase
+from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.planning.ground.planner import GroundPlanner
-from orbital_rebalancer.planning.lease_energy import LeaseEnergy
-from orbital_rebalancer.planning.move_details import describe_transfers
+from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
@@ -25,7 +25,9 @@ from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 MAX_EPOCH_COUNT = 600
 """After these epochs, tiles and samples are assumed to go on at their mean rates."""
 MAX_TIME_RATIO = 1e6
-REFERENCE_SAMPLE_COUNT, SAMPLE_RATIO = 200, 1.8
+JITTER_TILE_RATIO = 1.6
+"""With the ground's color jitter, a tile is worth this many of those that the predictor knows."""
+REFERENCE_SAMPLE_COUNT, SAMPLE_RATIO = 200, 2.3
 """The job needs this ratio of the samples that rounds of that size would need on its final tiles.
 
 The earlier rounds had fewer tiles. See journal/ground-training.md.
@@ -58,7 +60,8 @@ class GroundRollout:
             self._limit_ratio(time_ratio) * counts, self._tile_counts
         )
         total = min(REFERENCE_SAMPLE_COUNT, held_counts.sum())
-        round_count = predict_held_rounds(self._predictor, held_counts[None], total, "quota")
+        held_counts = JITTER_TILE_RATIO * held_counts[None]
+        round_count = predict_held_rounds(self._predictor, held_counts, total, "quota")
         return float(time_ratio * self._sample_count / (SAMPLE_RATIO * total * round_count))
 
     def _limit_ratio(self, time_ratio: float) -> float:

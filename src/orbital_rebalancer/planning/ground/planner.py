@@ -8,13 +8,14 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.forecast.snapshots import delay_snapshot
 from orbital_rebalancer.planning.ground.downlinks import DownlinkScheduler, count_class_tiles
 from orbital_rebalancer.planning.ground.rounds import (
     RoundScheduler,
     TrainingProgress,
     count_balanced_tiles,
 )
-from orbital_rebalancer.planning.leadership import build_idle_schedule
+from orbital_rebalancer.planning.leadership.lease_planner import build_idle_schedule
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
@@ -22,21 +23,23 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
     require_ground_contacts,
 )
-from orbital_rebalancer.planning.snapshots import delay_snapshot
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.scheduled_transfers import add_scheduled_transfers
 from orbital_rebalancer.scenario.schema import Scenario
 
-MIN_STOCK_S = 120.0
+MIN_BACKLOG_S = 120.0
 """The ground requests the tiles that it could draw in this time, or in the mission time so far."""
-MAX_STOCK_RATIO, MIN_STOCK_COUNT = 20, 10_000
+MAX_BACKLOG_RATIO, MIN_BACKLOG_COUNT = 20, 10_000
 """While tiles are captured, common classes stop at that ratio of a balanced sample's share."""
 SUPPLIED_PAUSE_SHARE, MAX_SUPPLIED_PAUSE_S = 0.01, 45.0
 """Once a class has all the tiles that it can use, plans are this share of the time so far apart."""
 MIN_RETRY_S = 5.0
 POLL_INTERVAL_S = 600.0
-"""While tiles are captured, a plan goes to every satellite in reach this often."""
+"""A plan goes to every satellite in reach this often, to learn of captures or of lost tiles."""
+MIN_POLL_COUNT = 10
+"""A shorter job with a fixed duration polls this many times, so that it can restore in time."""
 MIN_AWAITED_SHARE = 0.01
 """An idle epoch lasts until the ground's tiles have grown by this share."""
 
@@ -49,6 +52,7 @@ class GroundState(msgspec.Struct):
     next_plan_s: float = 0.0
     last_transfer_s: float = 0.0
     next_poll_s: float = 0.0
+    next_restoration_s: float = 0.0
 
 
 def decode_ground_state(snapshot: PlannerInput) -> GroundState:
@@ -63,6 +67,12 @@ class GroundPlanner:
         self.scenario, self.world, self.profile = scenario, world, profile
         self.rounds = RoundScheduler(scenario, profile)
         self._downlinks = DownlinkScheduler(scenario, world)
+        self._restores_tiles = scenario.training.has_fixed_duration and scenario.ground.archive
+        """Only a job with a target can postpone its restorations until after the training."""
+        interval_s = (
+            scenario.training.horizon_s / MIN_POLL_COUNT if self._restores_tiles else math.inf
+        )
+        self._poll_s = min(max(interval_s, MIN_RETRY_S), POLL_INTERVAL_S)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """No satellite has an update to collect again."""
@@ -112,23 +122,29 @@ class GroundPlanner:
         )
         if snapshot.missing_counts[:, intact_counts == 0].any() and snapshot.epoch % 2:
             return RestorationPlanner(self.scenario, self.world, None).schedule_epoch(snapshot)
-        max_count = self.rounds.count_useful_tiles(progress, max(time_s, MIN_STOCK_S))
+        max_count = self.rounds.count_useful_tiles(progress, max(time_s, MIN_BACKLOG_S))
         if (imaging := self.profile.imaging) and time_s < imaging.end_s and intact_counts.any():
             balanced_count = count_balanced_tiles(intact_counts[intact_counts > 0])
-            stock_count = max(round(MAX_STOCK_RATIO * balanced_count), MIN_STOCK_COUNT)
-            max_count = min(max_count, stock_count)
+            backlog_count = max(round(MAX_BACKLOG_RATIO * balanced_count), MIN_BACKLOG_COUNT)
+            max_count = min(max_count, backlog_count)
         max_count = math.ceil(max_count / len(intact_counts))
-        polls_all = snapshot.captures is not None and time_s >= state.next_poll_s
-        schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all)
+        polls_all = self._restores_tiles or snapshot.captures is not None
+        polls_all = polls_all and time_s >= state.next_poll_s
+        has_uplinks = self._restores_tiles and time_s >= state.next_restoration_s
+        has_uplinks = has_uplinks and bool(snapshot.missing_counts[~snapshot.silent].any())
+        schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
+        if schedule is not None and has_uplinks:  # Such epochs take at most half of the time.
+            state.next_restoration_s = 2 * schedule.deadline_s - time_s
         later, retry_s = snapshot, math.inf
         if schedule is not None:
-            transfers = snapshot.open_transfers.add_schedule(schedule, snapshot.epoch)
+            transfers = add_scheduled_transfers(snapshot.open_transfers, schedule, snapshot.epoch)
             later = replace(snapshot, open_transfers=transfers)
-            state.next_poll_s = time_s + POLL_INTERVAL_S if polls_all else state.next_poll_s
+            state.next_poll_s = time_s + self._poll_s if polls_all else state.next_poll_s
         if schedule is not None and len(schedule.transfers):
             state.last_transfer_s = time_s
         else:
             retry_s = max(BACKOFF_SHARE * (time_s - state.last_transfer_s), MIN_RETRY_S)
+            retry_s = min(retry_s, self._poll_s)
         state.next_plan_s = min(self._downlinks.find_next_opening(later), time_s + retry_s)
         if count_class_tiles(later).max() >= max_count:
             pause_s = min(SUPPLIED_PAUSE_SHARE * time_s, MAX_SUPPLIED_PAUSE_S)
@@ -136,7 +152,8 @@ class GroundPlanner:
         if schedule is None or len(schedule.transfers):
             return schedule
         has_doubts = snapshot.silent.any() or snapshot.unconfirmed or snapshot.failed_links
-        return schedule if has_doubts or snapshot.captures is not None else None
+        awaits_reports = polls_all or has_uplinks or snapshot.captures is not None
+        return schedule if has_doubts or awaits_reports else None
 
     def _choose_wait(
         self, snapshot: PlannerInput, state: GroundState, progress: TrainingProgress

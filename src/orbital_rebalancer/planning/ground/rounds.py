@@ -17,11 +17,11 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 from orbital_rebalancer.training.cost import compute_ground_cost
 from orbital_rebalancer.training.deep_recipes import is_deep
+from orbital_rebalancer.training.models.stages import adapt_recipe, list_stages
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.reuse import MAX_REPLAY_DRAW_COUNT
 from orbital_rebalancer.training.sampler import compute_sample_counts
 from orbital_rebalancer.training.stage_release import CRITICAL_SAMPLE_COUNT, StageProgress
-from orbital_rebalancer.training.stages import adapt_recipe, list_stages
 
 MAX_DRAW_COUNT, REFERENCE_TILE_COUNT = 600, 1000
 """The ground waits once it has drawn each tile this often, and less often if it has more tiles."""

@@ -14,7 +14,7 @@ from orbital_rebalancer.planning.routing.state import RoutingState
 
 MAX_TRANSFERS_PER_CLASS = 2
 """On one downlink of one plan. Larger transfers keep the plan small on a fast link."""
-SCARCE_SHARE, STOCK_SHARE = 0.6, 1.5
+SCARCE_SHARE, BACKLOG_SHARE = 0.6, 1.5
 """A class below the first share of the mean count also takes later contacts, up to the second."""
 MAX_SOURCE_COUNT = 3
 """The sources that are tried for one transfer."""
@@ -73,8 +73,8 @@ class DownlinkRouter:
         yield from self._continue_transfers()
         class_counts, downlinks = class_counts.copy(), self._downlinks
         mean_count = float(class_counts.mean())
-        stock_count = min(math.ceil(STOCK_SHARE * mean_count), max_class_count)
-        stock_counts = stock_count * (class_counts < SCARCE_SHARE * mean_count)
+        backlog_count = min(math.ceil(BACKLOG_SHARE * mean_count), max_class_count)
+        backlog_counts = backlog_count * (class_counts < SCARCE_SHARE * mean_count)
         max_transfer_count = MAX_TRANSFERS_PER_CLASS * len(class_counts)
         sizes = {
             item.contact: math.ceil(_sum_gaps(item) / item.tile_s / max_transfer_count)
@@ -89,7 +89,7 @@ class DownlinkRouter:
             if item.gaps and (item.contact in short_contacts or _has_tile_gap(item))
         ]:
             downlink = min(downlinks, key=lambda item: item.gaps[-1][0])
-            max_counts = stock_counts if downlink.contact in later_contacts else max_class_count
+            max_counts = backlog_counts if downlink.contact in later_contacts else max_class_count
             tile_counts = np.minimum(max_counts - class_counts, sizes[downlink.contact])
             order = class_counts.argsort(kind="stable").tolist()
             requests = (self._open_transfer(downlink, key, int(tile_counts[key])) for key in order)

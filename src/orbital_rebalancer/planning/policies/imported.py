@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.worker_monitor import limit_call
+from orbital_rebalancer.base.processes.worker_monitor import limit_call
 from orbital_rebalancer.planning.demand import Demand, Policy, PolicyContext
 from orbital_rebalancer.scenario.imports import translate_user_errors
 from orbital_rebalancer.training.global_random import fork_random_states, import_seeded_object

@@ -16,7 +16,7 @@ from subprocess import Popen
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.child_process import start_child
+from orbital_rebalancer.base.processes.child_process import start_child
 
 NEEDS_SOLVER_PROCESS = Path(sys.base_prefix, "lib", "libprotobuf.so").exists()
 _thread_state = threading.local()

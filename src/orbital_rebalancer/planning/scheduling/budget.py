@@ -15,7 +15,7 @@ from orbital_rebalancer.planning.scheduling.links import (
 )
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
-from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
+from orbital_rebalancer.training.codecs.checkpoint import CHECKPOINT_SIZE_RATIO
 from orbital_rebalancer.training.cost import RoundCost
 
 SLACK_WH = 1e-6
@@ -66,7 +66,7 @@ def sum_radio_energy(
     return np.asarray((transmit_s * energy.transmit_w + receive_s * energy.receive_w) / HOUR_S)
 
 
-class EnergyBudget:
+class BatteryAllocation:
     """Keeps a relay reserve above each satellite's floor that only model traffic may spend.
 
     Without it, satellites in eclipse train down to their floors and the mesh disconnects.
@@ -91,7 +91,7 @@ class EnergyBudget:
         self.sample_wh = energy.compute_w / world.tiles_per_s / HOUR_S
         self._downlink_reserves = -1, np.zeros(world.satellite_count)
 
-    def get_direct_budget(self, is_in_orbit: bool) -> "EnergyBudget":
+    def get_direct_budget(self, is_in_orbit: bool) -> "BatteryAllocation":
         """Return the budget of rounds without inter-satellite links, which ignores their rates.
 
         A lease may still need those links, so it gets this budget only if the ground cannot lead.
@@ -99,7 +99,7 @@ class EnergyBudget:
         return self if is_in_orbit and self._may_ground_lead else self._direct_budget
 
     @cached_property
-    def _direct_budget(self) -> "EnergyBudget":
+    def _direct_budget(self) -> "BatteryAllocation":
         rates_bps = get_first_uplink_rates(self._world)
         hop_s = self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else self.hop_s
         if SLOW_LINK_RATIO * hop_s >= self.hop_s:

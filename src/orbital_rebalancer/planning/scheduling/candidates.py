@@ -8,7 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.planning.scheduling.budget import (
-    EnergyBudget,
+    BatteryAllocation,
     compute_radio_energy,
     compute_work,
     count_samples,
@@ -84,7 +84,7 @@ class CandidateBuilder:
         predictor: Predictor,
         reserved_wh: FloatArray | float,
         search: ForestSearch,
-        budget: EnergyBudget,
+        budget: BatteryAllocation,
         demand: RoundDemand,
     ) -> None:
         self._predictor, self._reserved_wh, self._budget = predictor, reserved_wh, budget

@@ -5,7 +5,6 @@ import sys
 from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -17,7 +16,7 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import (
     SLACK_WH,
-    EnergyBudget,
+    BatteryAllocation,
     compute_radio_energy,
     compute_work,
 )
@@ -126,11 +125,17 @@ class RoundDraft(NamedTuple):
         )
 
 
+class RoundModel(NamedTuple):
+    """Predicts the duration, the progress and the affordability of a round."""
+
+    scenario: Scenario
+    world: World
+    predictor: Predictor
+    budget: BatteryAllocation
+
+
 def draft_round(
-    scenario: Scenario,
-    world: World,
-    predictor: Predictor,
-    budget: EnergyBudget,
+    model: RoundModel,
     snapshot: PlannerInput,
     demand: RoundDemand,
     previous_s: float,
@@ -140,8 +145,8 @@ def draft_round(
 
     While drained satellites charge, the others train alone if that is faster than waiting.
     """
-    search_round = partial(_search_round, scenario, world, predictor, budget)
-    draft, is_wasteful = search_round(snapshot, demand, previous_s, reservation)
+    world, budget = model.world, model.budget
+    draft, is_wasteful = _search_round(model, snapshot, demand, previous_s, reservation)
     if not (draft and is_wasteful):
         return draft
     is_drained = _find_drained(world, budget, snapshot, draft)
@@ -149,7 +154,7 @@ def draft_round(
     if not (is_drained.any() and np.array_equal(held_counts.any(0), snapshot.held_counts.any(0))):
         return None
     charged = msgspec.structs.replace(snapshot, held_counts=held_counts)
-    other, is_wasteful = search_round(charged, demand, previous_s, reservation)
+    other, is_wasteful = _search_round(model, charged, demand, previous_s, reservation)
     if not other or is_wasteful:
         return None
     used_wh = compute_work(demand.cost, draft.sample_totals) * budget.sample_wh
@@ -161,16 +166,14 @@ def draft_round(
 
 
 def _search_round(
-    scenario: Scenario,
-    world: World,
-    predictor: Predictor,
-    budget: EnergyBudget,
+    model: RoundModel,
     snapshot: PlannerInput,
     demand: RoundDemand,
     previous_s: float,
     reservation: TransferReservation,
 ) -> tuple[RoundDraft | None, bool]:
     """Return the best affordable round, and whether it wastes drained satellites' energy."""
+    scenario, world, predictor, budget = model
     training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
     previous_s = min(previous_s, training.horizon_s)  # Later contacts are slow to generate.
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
@@ -235,7 +238,7 @@ def _search_round(
 
 
 def _find_drained(
-    world: World, budget: EnergyBudget, snapshot: PlannerInput, draft: RoundDraft
+    world: World, budget: BatteryAllocation, snapshot: PlannerInput, draft: RoundDraft
 ) -> BoolArray:
     """Return the satellites that can afford few samples in draft, and that would charge."""
     spare_wh = budget.compute_spare_energy(snapshot, draft.forest.deadline_s)
@@ -245,7 +248,7 @@ def _find_drained(
 
 
 def _wastes_energy(
-    world: World, budget: EnergyBudget, snapshot: PlannerInput, draft: RoundDraft
+    world: World, budget: BatteryAllocation, snapshot: PlannerInput, draft: RoundDraft
 ) -> bool:
     """Return whether drained satellites that most classes need should charge first."""
     cost, totals = draft.forest.sizes.cost, draft.sample_totals
@@ -289,7 +292,7 @@ def draft_forest(search: ForestSearch, forest: Forest, training: RecordArray) ->
 
 def draft_control_epoch(
     world: World,
-    budget: EnergyBudget,
+    budget: BatteryAllocation,
     snapshot: PlannerInput,
     duration_s: float,
     transfer_counts: int | IntArray = 0,

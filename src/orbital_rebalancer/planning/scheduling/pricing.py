@@ -6,7 +6,7 @@ from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.records.schedule import PlannerInput
 
 LOOKAHEAD_POINT_COUNT = 8
@@ -16,7 +16,11 @@ LOOKAHEAD_MARGIN = 1.3
 
 
 def compute_surplus_energy(
-    world: World, budget: EnergyBudget, snapshot: PlannerInput, state: PlannerState, end_s: float
+    world: World,
+    budget: BatteryAllocation,
+    snapshot: PlannerInput,
+    state: PlannerState,
+    end_s: float,
 ) -> FloatArray:
     """Return what transfers can spend by end_s without taking energy from rounds like the last."""
     energy, start_s, decision = world.energy, snapshot.time_s, state.decision

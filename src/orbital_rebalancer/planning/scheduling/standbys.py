@@ -8,7 +8,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.lease_rules import STANDBY_COUNT as STANDBY_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -35,7 +35,7 @@ MAX_REMOTE_HOP_COUNT = 3
 """While satellites fail, the last standby may be this far from the leader."""
 
 
-def compute_role_energy(world: World, budget: EnergyBudget, cost: RoundCost) -> FloatArray:
+def compute_role_energy(world: World, budget: BatteryAllocation, cost: RoundCost) -> FloatArray:
     """Return the watt-hours that a round would cost each satellite as the leader or a standby."""
     step_wh = cost.step_s * world.energy.compute_w / HOUR_S
     return np.asarray(step_wh + budget.mesh_leaf_wh)
@@ -43,7 +43,7 @@ def compute_role_energy(world: World, budget: EnergyBudget, cost: RoundCost) -> 
 
 def reserve_roles(
     world: World,
-    budget: EnergyBudget,
+    budget: BatteryAllocation,
     snapshot: PlannerInput,
     cost: RoundCost,
     round_s: float,

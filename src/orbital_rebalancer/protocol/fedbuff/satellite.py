@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.protocol.admission import find_shutdown_s
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
@@ -24,7 +23,6 @@ from orbital_rebalancer.protocol.effects import (
     Record,
     Send,
 )
-from orbital_rebalancer.protocol.local_round import limit_quotas, train_round
 from orbital_rebalancer.protocol.messages import (
     EncodedReports,
     Message,
@@ -37,8 +35,14 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.orbit.calls import SaveParts
 from orbital_rebalancer.protocol.plan_parts import read_first_part
-from orbital_rebalancer.protocol.satellite import SatelliteConfig, SatelliteMachine
-from orbital_rebalancer.protocol.sum_relay import MESSAGE_HEADER_BYTES, truncate_reports
+from orbital_rebalancer.protocol.satellite.admission import find_shutdown_s
+from orbital_rebalancer.protocol.satellite.local_round import (
+    RoundAssignment,
+    limit_quotas,
+    train_round,
+)
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig, SatelliteMachine
+from orbital_rebalancer.protocol.satellite.sum_relay import MESSAGE_HEADER_BYTES, truncate_reports
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, Trained
 from orbital_rebalancer.records.log import Admission
@@ -173,17 +177,11 @@ class FedBuffSatellite(SatelliteMachine):
         # The version decides every draw, and a satellite may receive one version twice.
         header = replace(plan.header, model_version=epoch)
         stored: _StoredUpdate
+        assignment = RoundAssignment(header, broadcast, self._tiles.owned, quotas, end_s)
+        seed = config.seed, self.satellite
         try:
             contribution = yield from train_round(
-                config.model,
-                header,
-                broadcast,
-                self._tiles.owned,
-                config.class_offsets,
-                quotas,
-                (config.seed, self.satellite),
-                end_s,
-                config.compute_update,
+                config.model, assignment, config.class_offsets, seed, config.compute_update
             )
         except DivergenceError:
             stored = SessionReport(has_diverged=True), None

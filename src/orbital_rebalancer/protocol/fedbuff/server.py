@@ -15,9 +15,9 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effects, Record
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.ground.version_store import VersionStore
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     PlanHeader,
     PlanMessage,
@@ -28,9 +28,9 @@ from orbital_rebalancer.protocol.messages import (
     Tag,
     Tick,
 )
-from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.plan_parts import forward_plan, list_hops
-from orbital_rebalancer.protocol.version_store import VersionStore
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.ownership import Ownership
 from orbital_rebalancer.records.arrays import CONTRIBUTION, HopKind
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.exchange import (
@@ -44,8 +44,8 @@ from orbital_rebalancer.records.log import Commit, Plan, RoundSpec
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.updates import PackedUpdate, WeightedSum
 from orbital_rebalancer.training.algorithms.fedbuff import compute_staleness_weight
+from orbital_rebalancer.training.codecs.packing import add_updates
 from orbital_rebalancer.training.cost import compute_nominal_ratio, count_buffer_flops
-from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
 _UPDATE_DECODER: msgspec.msgpack.Decoder[PackedUpdate] = build_decoder(PackedUpdate)
@@ -190,7 +190,7 @@ class FedBuffServer:
                 arrivals.append(update)
                 self._updates[update.key] = message.last_piece
         buffer, discards = yield from self._fill_buffer(committed, (*state.buffer, *arrivals))
-        outcome, size = ExchangeOutcome(discards=discards), self._buffer_size
+        outcome, size = ExchangeOutcome(discards=discards), schedule.exchange.step_size
         if diverged_count:
             commit = replace(commit, diverged_count=diverged_count)
         elif schedule.recipe and len(buffer) >= size:
@@ -250,7 +250,8 @@ class FedBuffServer:
             staleness = committed.round_count - update.base_version
             applied.append((*update.key, staleness, compute_staleness_weight(staleness, exponent)))
         terms = tuple(self._updates[update.key] for update in updates)
-        weights = np.array([row[-1] for row in applied])
+        # The sum is divided by len(terms), and each update counts 1 / buffer_size in any step.
+        weights = np.array([row[-1] for row in applied]) * (len(terms) / self._buffer_size)
         total = WeightedSum(
             **msgspec.structs.asdict(add_updates(terms)), terms=terms, weights=weights
         )

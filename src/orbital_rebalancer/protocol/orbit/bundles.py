@@ -6,9 +6,9 @@ from typing import get_args
 import msgspec
 
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.leading.stopping import Stop
 from orbital_rebalancer.protocol.orbit.standby_roles import StandbyRoles
-from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.lease_rules import (
     HEARTBEAT_INTERVAL_SHARE,
@@ -16,6 +16,8 @@ from orbital_rebalancer.records.lease_rules import (
 )
 
 LEASE_ORBIT_COUNT = 4
+BRANCH_PREFIX_BYTES = 4
+"""Of each digest in Heartbeat.branch. A collision only delays a probe."""
 
 
 def compute_heartbeat_interval_s(time_s: float, state: CommittedState, commit_s: float) -> float:
@@ -49,7 +51,7 @@ class Bundle(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """The part that is charged at the model's nominal size."""
 
 
-class Notice(Bundle, frozen=True, kw_only=True):
+class LeaseRenewal(Bundle, frozen=True, kw_only=True, tag="Notice"):
     """From the ground to a leader: what is committed, and how long the lease now lasts."""
 
     time_s: float
@@ -61,12 +63,12 @@ class Notice(Bundle, frozen=True, kw_only=True):
     accuracies: tuple[float, ...] = ()
     version_rounds: tuple[int, ...] = ()
     needs_reply: bool = False
-    handover_epoch: int = 0
-    """Of the last former leader that forwarded it. It only follows later handovers."""
+    leadership_transfer_epoch: int = msgspec.field(name="handover_epoch", default=0)
+    """Of the last former leader that forwarded it. It only follows later leadership transfers."""
     reassembly_deadline_s: float = 0.0
     """Until then an overdue report is not lost, since fragments are still arriving."""
     uplink_wh: float = 0.0
-    """What the Grant and the notices of this lease cost on their way, including this one."""
+    """What the Grant and the renewals of this lease cost on their way, including this one."""
     answer_wh: float = 0.0
     """The part of uplink_wh for routine answers. They end at MESSAGE_BUDGET_SHARE."""
 
@@ -76,7 +78,7 @@ class Grant(Bundle, frozen=True, kw_only=True):
 
     state: bytes
     """The compressed CommittedState."""
-    notice: Notice
+    renewal: LeaseRenewal = msgspec.field(name="notice")
     has_model: bool = True
     """If so, the model is tensors. Without any, it follows from the seed."""
     checkpoint: str = ""
@@ -100,9 +102,9 @@ class ModelRequest(Bundle, frozen=True, kw_only=True):
 
 
 class CheckpointOrder(Bundle, frozen=True, kw_only=True):
-    """From the ground to a keeper, which is to send the Report checkpoint on to holder.
+    """From the ground to a checkpoint holder, which is to send the Report checkpoint on to holder.
 
-    A keeper that lacks it returns this order to the ground.
+    A checkpoint holder that lacks it returns this order to the ground.
     """
 
     checkpoint: str
@@ -116,12 +118,14 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     leader: int | None
     """The satellite to answer. None confirms that the sender no longer leads."""
     next_arrival_s: float
-    branch: tuple[bytes, bytes] | None = None
-    """See DownlinkState."""
+    branch: tuple[bytes, ...] | None = None
+    """After a failure, the digest prefixes of the sender's chain from its last renewal on."""
     busy_until_s: float = 0.0
     """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
-    head_hash: bytes | msgspec.UnsetType = msgspec.UNSET
-    """From a leader that has conceded: its chain's last entry, which others may have extended."""
+
+    def may_extend(self, head_hash: bytes) -> bool:
+        """Whether the ground could still commit the sender's fork after the entry head_hash."""
+        return self.branch is None or head_hash[:BRANCH_PREFIX_BYTES] in self.branch
 
 
 class Report(Bundle, frozen=True, kw_only=True):
@@ -150,7 +154,7 @@ class Replica(msgspec.Struct, kw_only=True):
     """One fork of the chain, as a leader or a standby holds it."""
 
     state: CommittedState
-    notice: Notice
+    renewal: LeaseRenewal = msgspec.field(name="notice")
     """The newest one. tail starts at its head_hash."""
     tail: list[tuple[bytes, bytes]] = []
     """(digest, compressed payload) of each entry that is not known to be committed."""
@@ -158,11 +162,16 @@ class Replica(msgspec.Struct, kw_only=True):
 
     @property
     def head_hash(self) -> bytes:
-        return self.tail[-1][0] if self.tail else self.notice.head_hash
+        return self.tail[-1][0] if self.tail else self.renewal.head_hash
+
+    def list_digest_prefixes(self) -> tuple[bytes, ...]:
+        """Return Heartbeat.branch."""
+        digests = self.renewal.head_hash, *(digest for digest, _ in self.tail)
+        return tuple(digest[:BRANCH_PREFIX_BYTES] for digest in digests)
 
     def list_entries_after(self, digest: bytes) -> list[tuple[bytes, bytes]] | None:
         """Return the part of tail that follows the entry with digest, or None if it has none."""
-        return slice_entries(self.notice.head_hash, self.tail, digest)
+        return slice_entries(self.renewal.head_hash, self.tail, digest)
 
 
 class DownlinkState(msgspec.Struct, kw_only=True):
@@ -180,21 +189,20 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     next_heartbeat: tuple[int, float] | None = None
     """The satellite from which the ground expects it, and the latest time for it to leave."""
     answer_due_s: float = math.inf
-    """Under a budget, when the first heartbeat since the last notice should have an answer."""
+    """Under a budget, when the first heartbeat since the last renewal should have an answer."""
     unanswered_wh: float = 0.0
-    """The energy of the reports since the last notice, on their planned routes."""
+    """The energy of the reports since the last renewal, on their planned routes."""
     probation_end_s: float = 0.0
     """See Grant."""
     heartbeat_s: float = 0.0
     """The planned arrival of the last heartbeat."""
-    branch: tuple[bytes, bytes] | None = None
-    """The digests of the last two entries between which another fork may have parted."""
 
 
 class Replication(Bundle, frozen=True, kw_only=True):
     """From a leader to a standby or its successor.
 
     With replica, tensors is the server's state. Otherwise it is the sum of the round in entries.
+    With parent_hash but no entries, it only postpones the takeover of a standby that has that head.
     """
 
     epoch: int
@@ -204,7 +212,7 @@ class Replication(Bundle, frozen=True, kw_only=True):
     downlink: DownlinkState | None = None
     roles: StandbyRoles | None = None
     energy_wh: float = 0.0
-    """All three are set in a handover. No commit has counted this energy yet."""
+    """All three are set in a leadership transfer. No commit has counted this energy yet."""
     appointment: int = 0
     """See Appointment.first_epoch."""
     leader: int | None = None
@@ -213,7 +221,7 @@ class Replication(Bundle, frozen=True, kw_only=True):
     """By standby, the appointment of each one that would take over after the receiver."""
     parent_hash: bytes = b""
     entries: list[tuple[bytes, bytes]] = []
-    notice: Notice | None = None
+    renewal: LeaseRenewal | None = msgspec.field(name="notice", default=None)
 
 
 class Resignation(Bundle, frozen=True, kw_only=True):
@@ -223,14 +231,14 @@ class Resignation(Bundle, frozen=True, kw_only=True):
     appointment: int
 
 
-class HandoverFailure(Bundle, frozen=True, kw_only=True):
-    """To the origin of a handover: a parcel of bundle is dropped. Nobody can open it."""
+class LeadershipTransferFailure(Bundle, frozen=True, kw_only=True, tag="HandoverFailure"):
+    """To the origin of a leadership transfer: a parcel of bundle is dropped. Nobody can open it."""
 
     bundle: str
 
 
 AnyBundle = (
-    Notice
+    LeaseRenewal
     | Grant
     | ModelRequest
     | CheckpointOrder
@@ -238,8 +246,8 @@ AnyBundle = (
     | Report
     | Replication
     | Resignation
-    | HandoverFailure
+    | LeadershipTransferFailure
 )
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)
-BUNDLE_KINDS = frozenset(kind.__name__ for kind in get_args(AnyBundle))
-"""The mailbox of an older run may hold other kinds, which their destination drops."""
+BUNDLE_KINDS = frozenset(kind.__struct_config__.tag for kind in get_args(AnyBundle))
+"""The bundle queue of an older run may hold other kinds, which their destination drops."""

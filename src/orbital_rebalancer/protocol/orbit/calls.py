@@ -18,7 +18,7 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 Segments = list[tuple[float, float]]
 """(start_s, end_s) of each uninterrupted part of a transmission."""
-KEEPER_COUNT = 3
+CHECKPOINT_HOLDER_COUNT = 3
 """This many satellites at each end of a checkpoint's route keep it."""
 
 
@@ -43,10 +43,10 @@ class Parcel(msgspec.Struct, frozen=True):
     avoided_contacts: tuple[int, ...] = ()
     pauses: tuple[tuple[float, float], ...] = ()
     """When urgent parcels have used its next contact since ready_s."""
-    keepers: tuple[int, ...] = ()
+    checkpoint_holders: tuple[int, ...] = msgspec.field(name="keepers", default=())
     """The satellites that have kept a copy of this part of a checkpoint."""
     former_leader: int | None = None
-    """The origin of a handover of several parcels. It gets a HandoverFailure if one is dropped."""
+    """The origin of a leadership transfer of several parcels. It is notified if one is dropped."""
     depositary: int | None = None
     """Before a checkpoint's first hop, the neighbor to which its origin then sends a copy."""
 
@@ -62,11 +62,14 @@ class Parcel(msgspec.Struct, frozen=True):
     @property
     def is_kept(self) -> bool:
         """Whether the satellite that sends it next keeps a copy."""
-        is_near_an_end = len(self.keepers) < KEEPER_COUNT or len(self.route) <= KEEPER_COUNT
+        is_near_an_end = (
+            len(self.checkpoint_holders) < CHECKPOINT_HOLDER_COUNT
+            or len(self.route) <= CHECKPOINT_HOLDER_COUNT
+        )
         return self.is_checkpoint and is_near_an_end
 
     @property
-    def is_handover(self) -> bool:
+    def is_leadership_transfer(self) -> bool:
         is_whole = self.kind == "Replication" and self.confers_leadership
         return is_whole or self.former_leader is not None
 

@@ -1,10 +1,10 @@
-"""Logs what satellites debit outside plans, before they do. See protocol/energy_meter.py."""
+"""Logs what satellites debit outside plans, before they do. See protocol/ground/energy_meter.py."""
 
 from collections import Counter
 from collections.abc import Collection, Iterable
 
 from orbital_rebalancer.protocol.effects import Effects
-from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
 from orbital_rebalancer.records.facts import Charge, ChargedLoad
 
 

@@ -12,18 +12,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.protocol.effects import Effects
-from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
 from orbital_rebalancer.protocol.orbit.bundles import (
     CheckpointOrder,
     Grant,
+    LeaseRenewal,
     ModelRequest,
-    Notice,
     compute_expiry_s,
     compute_heartbeat_interval_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import AskService, PlanRequest, PlanResult
-from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.lease_state import LeaseState, Supply
 from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -38,16 +38,16 @@ class GroundOutbox:
     """Posts the ground's bundles, and counts what they cost the satellites."""
 
     def __init__(
-        self, config: LeaderConfig, log: GroundLog, courier: Courier, state: LeaseState
+        self, config: LeaderConfig, log: GroundLog, forwarder: BundleForwarder, state: LeaseState
     ) -> None:
-        self._config, self._log, self._courier, self.state = config, log, courier, state
+        self._config, self._log, self._forwarder, self.state = config, log, forwarder, state
         self.budget_wh = config.scenario.training.energy_budget_wh or math.inf
         self.unlogged_wh = 0.0
         """For Delivery.energy_wh."""
 
-    def build_notice(self) -> Notice:
-        committed, state, time_s = self._log.committed, self.state, self._courier.time_s
-        return Notice(
+    def build_renewal(self) -> LeaseRenewal:
+        committed, state, time_s = self._log.committed, self.state, self._forwarder.time_s
+        return LeaseRenewal(
             lease=committed.lease,
             time_s=time_s,
             head_hash=self._log.head_hash,
@@ -55,17 +55,17 @@ class GroundOutbox:
             expiry_s=time_s if state.is_stopping else compute_expiry_s(self._config.energy, time_s),
             accuracies=committed.accuracies,
             version_rounds=committed.version_rounds,
-            reassembly_deadline_s=state.mailbox.reassembly_deadline_s,
+            reassembly_deadline_s=state.bundle_queue.reassembly_deadline_s,
         )
 
     def count_energy(self, energy_wh: float) -> None:
         self.unlogged_wh += energy_wh
         self.state.uplink_wh += energy_wh
 
-    def add_uplink(self, notice: Notice, routing: Routing) -> Notice:
-        """Count the energy of routing as spent, and return notice with the lease's new total."""
+    def add_uplink(self, renewal: LeaseRenewal, routing: Routing) -> LeaseRenewal:
+        """Count the energy of routing as spent, and return renewal with the lease's new total."""
         self.count_energy(routing.energy_wh)
-        return replace(notice, uplink_wh=self.state.uplink_wh, answer_wh=self.state.answer_wh)
+        return replace(renewal, uplink_wh=self.state.uplink_wh, answer_wh=self.state.answer_wh)
 
     def can_afford(self, energy_wh: float) -> bool:
         """Whether the budget covers energy_wh, as far as the ground knows the spending."""
@@ -74,15 +74,17 @@ class GroundOutbox:
     def compute_interval_s(self) -> float:
         """Return for how long a leader may be silent now."""
         committed = self._log.committed
-        return compute_heartbeat_interval_s(self._courier.time_s, committed, committed.time_s)
+        return compute_heartbeat_interval_s(self._forwarder.time_s, committed, committed.time_s)
 
     def compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
         """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
-        courier, leader = self._courier, self.state.leader
+        forwarder, leader = self._forwarder, self.state.leader
         if arrival_s < math.inf:
-            arrival_s = yield from courier.predict_arrival_s(leader, courier.node, arrival_s)
+            arrival_s = yield from forwarder.predict_arrival_s(
+                leader, forwarder.node, arrival_s, self._log.committed
+            )
         slack_s = self.compute_interval_s()
-        return PROBE_LATENCY_FACTOR * (arrival_s - courier.time_s) + slack_s
+        return PROBE_LATENCY_FACTOR * (arrival_s - forwarder.time_s) + slack_s
 
 
 class GrantSender:
@@ -92,11 +94,11 @@ class GrantSender:
         self,
         config: LeaderConfig,
         log: GroundLog,
-        courier: Courier,
+        forwarder: BundleForwarder,
         outbox: GroundOutbox,
         parts: dict[str, bytes],
     ) -> None:
-        self._config, self._log, self._courier, self._outbox = config, log, courier, outbox
+        self._config, self._log, self._forwarder, self._outbox = config, log, forwarder, outbox
         keys = self._state.supply.list_fragment_keys() if self._state.supply else []
         self.fragments = {key: parts[key] for key in keys}
         """The parts of Supply.uplink."""
@@ -108,21 +110,21 @@ class GrantSender:
     @property
     def is_uplinking(self) -> bool:
         """Whether parcels of the model are still on the ground."""
-        return any(parcel.key in self.fragments for parcel in self._state.mailbox.outbox)
+        return any(parcel.key in self.fragments for parcel in self._state.bundle_queue.outbox)
 
-    def list_keepers(self) -> list[tuple[str, int]]:
-        """Return (bundle, satellite) for each keeper of the newest version that is no suspect."""
+    def list_checkpoint_holders(self) -> list[tuple[str, int]]:
+        """Return (bundle, satellite) for each holder of the newest version that is no suspect."""
         committed, state = self._log.committed, self._state
         return [
             (bundle, satellite)
-            for bundle, satellite, version in dict.fromkeys(state.keepers)
+            for bundle, satellite, version in dict.fromkeys(state.checkpoint_holders)
             if version == committed.model_version
             and not (committed.suspects[satellite] or satellite in state.suspects)
         ]
 
     def plan_rescue(self) -> Effects[PlanResult]:
         """Return the epoch that would grant a new lease now. Only its successor is used."""
-        committed, time_s = self._log.committed, self._courier.time_s
+        committed, time_s = self._log.committed, self._forwarder.time_s
         is_suspect = np.isin(np.arange(len(committed.silent)), self._state.suspects)
         present = replace_fields(
             committed,
@@ -132,38 +134,45 @@ class GrantSender:
             silent=committed.silent | is_suspect,
             suspects=committed.suspects | is_suspect,
         )
-        snapshot = replace(present.build_snapshot(), has_kept_model=bool(self.list_keepers()))
+        snapshot = replace(
+            present.build_snapshot(), has_kept_model=bool(self.list_checkpoint_holders())
+        )
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         return result
 
-    def prefer_keeper(self, rescuer: int) -> Effects[int]:
-        """Return rescuer or, while rounds lose updates, a keeper that is connected to it.
+    def prefer_checkpoint_holder(self, rescuer: int) -> Effects[int]:
+        """Return rescuer or, while rounds lose updates, a checkpoint holder connected to it.
 
-        Each further bundle of a rescue may be lost too. A keeper needs only its Grant, and the
-        first of the list has passed the checkpoint to a station.
+        Each further bundle of a rescue may be lost too. A checkpoint holder needs only its Grant,
+        and the first of the list has passed the checkpoint to a station.
         """
-        courier = self._courier
-        for _, keeper in self.list_keepers() if self._log.committed.loss_shares else ():
-            if keeper == rescuer:
+        forwarder = self._forwarder
+        for _, checkpoint_holder in (
+            self.list_checkpoint_holders() if self._log.committed.loss_shares else ()
+        ):
+            if checkpoint_holder == rescuer:
                 break
-            arrival_s = yield from courier.predict_arrival_s(keeper, rescuer, courier.time_s)
-            if arrival_s <= courier.time_s + MAX_CONNECTED_LATENCY_S:
-                return keeper
+            arrival_s = yield from forwarder.predict_arrival_s(
+                checkpoint_holder, rescuer, forwarder.time_s
+            )
+            if arrival_s <= forwarder.time_s + MAX_CONNECTED_LATENCY_S:
+                return checkpoint_holder
         return rescuer
 
     def cancel_supply(self) -> None:
         """Each contact's first parcel stays, because a hop that has begun is debited at its end."""
-        queued = [item for item in self._state.mailbox.outbox if item.key in self.fragments]
+        queued = [item for item in self._state.bundle_queue.outbox if item.key in self.fragments]
         firsts = {item.route[0]: item for item in reversed(queued)}.values()
-        self._courier.discard_parcels([item for item in queued if item not in firsts])
+        self._forwarder.discard_parcels([item for item in queued if item not in firsts])
         self._state.supply, self.fragments = None, {}
 
     def send_grant(self, holder: int) -> Effects[str]:
         """The job's first Grant takes the model with it, since nothing is known to have failed."""
         state, committed = self._state, self._log.committed
         self.cancel_supply()
-        keepers = [satellite for _, satellite in self.list_keepers()]
-        state.leader, state.supply = holder, Supply(holder=holder, keepers=keepers)
+        checkpoint_holders = [satellite for _, satellite in self.list_checkpoint_holders()]
+        state.leader = holder
+        state.supply = Supply(holder=holder, checkpoint_holders=checkpoint_holders)
         avoided = self._list_avoided()
         weights = yield from self._log.server.publish_weights(committed.round_count)
         grant = self._build_grant(b"", has_model=not weights)
@@ -178,10 +187,10 @@ class GrantSender:
         self._post_grant(grant, routing)
         is_first = (committed.lease, state.rescue_count) == (1, 0)
         if source and source[0] is not None:
-            yield from self._ask_keeper(state.supply, source[0], source[1])
+            yield from self._ask_checkpoint_holder(state.supply, source[0], source[1])
         elif source and is_first:
             self._uplink_model(state.supply, weights, source[1])
-        state.doubtful_relays = tuple(sorted(avoided | self._list_relays(routing)))
+        state.avoided_relays = tuple(sorted(avoided | self._list_relays(routing)))
         yield from self._await_holder(arrival_s)
         return ""
 
@@ -197,7 +206,7 @@ class GrantSender:
         if request.holder != supply.holder:
             supply.holder, supply.end_s = request.holder, 0.0
         if not supply.has_answered:
-            state.doubtful_relays = ()
+            state.avoided_relays = ()
         state.leader, supply.has_answered = supply.holder, True
         state.suspects = [node for node in state.suspects if node != supply.holder]
         reason = ""
@@ -207,11 +216,11 @@ class GrantSender:
                 if supply.uplink
                 else self._supply_model(supply)
             )
-        yield from self._await_holder(max(supply.end_s, self._courier.time_s))
+        yield from self._await_holder(max(supply.end_s, self._forwarder.time_s))
         return reason
 
     def accept_returned_order(self, order: CheckpointOrder) -> Effects[str]:
-        """Try the next source of the model at once, since the keeper lacks it."""
+        """Try the next source of the model at once, since the checkpoint holder lacks it."""
         supply = self._state.supply
         if not (supply and supply.is_needed and supply.holder == order.holder) or supply.uplink:
             return ""
@@ -219,107 +228,122 @@ class GrantSender:
         if not supply.has_answered:
             return ""
         reason = yield from self._supply_model(supply)
-        yield from self._await_holder(max(supply.end_s, self._courier.time_s))
+        yield from self._await_holder(max(supply.end_s, self._forwarder.time_s))
         return reason
 
     def _await_holder(self, arrival_s: float) -> Effects[None]:
         """Expect a bundle that the holder sends at arrival_s. A late model only costs a probe."""
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         timeout_s = yield from self._outbox.compute_reply_timeout_s(arrival_s)
         state.expect_heartbeat(time_s + timeout_s)
 
     def _supply_model(self, supply: Supply) -> Effects[str]:
         weights = yield from self._log.server.publish_weights(self._log.committed.round_count)
-        supply.keepers = [keeper for keeper in supply.keepers if keeper != supply.holder]
-        keeper, routing = yield from self._choose_source(supply, weights, self._list_avoided())
+        supply.checkpoint_holders = [
+            checkpoint_holder
+            for checkpoint_holder in supply.checkpoint_holders
+            if checkpoint_holder != supply.holder
+        ]
+        checkpoint_holder, routing = yield from self._choose_source(
+            supply, weights, self._list_avoided()
+        )
         if reason := self._find_obstacle(routing.arrival_s, routing.energy_wh):
             return reason
-        if keeper is None:
+        if checkpoint_holder is None:
             self._uplink_model(supply, weights, routing)
-            self._state.doubtful_relays = tuple(sorted(self._list_relays(routing)))
+            self._state.avoided_relays = tuple(sorted(self._list_relays(routing)))
         else:
-            yield from self._ask_keeper(supply, keeper, routing)
+            yield from self._ask_checkpoint_holder(supply, checkpoint_holder, routing)
         return ""
 
     def _choose_source(
         self, supply: Supply, weights: bytes, avoided: set[int]
     ) -> Effects[tuple[int | None, Routing]]:
-        """Return the keeper, or None for the ground, and the routing of its model.
+        """Return the checkpoint holder, or None for the ground, and the routing of its model.
 
-        A keeper is preferred if it is about as soon. Each one that has failed costs a timeout.
+        A checkpoint holder is preferred if it is about as soon. Each one that has failed costs a
+        timeout.
         """
-        courier, time_s = self._courier, self._courier.time_s
-        if supply.holder in supply.keepers:
+        forwarder, time_s = self._forwarder, self._forwarder.time_s
+        if supply.holder in supply.checkpoint_holders:
             return supply.holder, Routing(arrival_s=time_s)
         request = self._build_request(self._build_grant(weights, has_model=True))
         best, _ = yield from self._route_around(request, avoided)
         source = None
         latest_s = best.arrival_s + (1 - supply.asked_count) * self._outbox.compute_interval_s()
-        for keeper in supply.keepers:
-            ready_s = yield from courier.predict_arrival_s(courier.node, keeper, time_s)
+        for checkpoint_holder in supply.checkpoint_holders:
+            ready_s = yield from forwarder.predict_arrival_s(
+                forwarder.node, checkpoint_holder, time_s
+            )
             if ready_s < latest_s:
-                routing = yield from courier.route_request(
-                    replace(request, source=keeper, ready_s=ready_s, free_s={})
+                routing = yield from forwarder.route_request(
+                    replace(request, source=checkpoint_holder, ready_s=ready_s, free_s={})
                 )
                 if routing.arrival_s < latest_s:
-                    source, best, latest_s = keeper, routing, routing.arrival_s
+                    source, best, latest_s = checkpoint_holder, routing, routing.arrival_s
         return source, best
 
-    def _ask_keeper(self, supply: Supply, keeper: int, routing: Routing) -> Effects[None]:
-        supply.keepers.remove(keeper)
-        if keeper == supply.holder:
+    def _ask_checkpoint_holder(
+        self, supply: Supply, checkpoint_holder: int, routing: Routing
+    ) -> Effects[None]:
+        supply.checkpoint_holders.remove(checkpoint_holder)
+        if checkpoint_holder == supply.holder:
             return
         supply.asked_count, supply.end_s = supply.asked_count + 1, routing.arrival_s
         order = CheckpointOrder(
             lease=self._state.number,
-            checkpoint=self._state.keepers[0][0],
+            checkpoint=self._state.checkpoint_holders[0][0],
             holder=supply.holder,
             suspects=self._list_suspects(),
         )
-        request = replace(self._courier.build_request(keeper, order), suspects=order.suspects)
-        order_routing = yield from self._courier.route_request(request)
+        request = replace(
+            self._forwarder.build_request(checkpoint_holder, order), suspects=order.suspects
+        )
+        order_routing = yield from self._forwarder.route_request(request)
         self._outbox.count_energy(order_routing.energy_wh + routing.energy_wh)
-        self._courier.post_bundle(keeper, order, order_routing)
+        self._forwarder.post_bundle(checkpoint_holder, order, order_routing)
 
     def _uplink_model(self, supply: Supply, weights: bytes, routing: Routing) -> None:
         self._post_grant(self._build_grant(weights, has_model=True), routing)
-        supply.uplink = self._state.mailbox.outbox[-1].bundle
+        supply.uplink = self._state.bundle_queue.outbox[-1].bundle
         supply.fragment_count, supply.end_s = len(routing.routes), routing.arrival_s
-        self.fragments = {key: self._courier.data[key] for key in supply.list_fragment_keys()}
+        self.fragments = {key: self._forwarder.data[key] for key in supply.list_fragment_keys()}
 
     def _repeat_uplink(self, supply: Supply, request: ModelRequest) -> Effects[str]:
         """Send the fragments that the holder lacks."""
-        courier, keys = self._courier, supply.list_fragment_keys()
+        forwarder, keys = self._forwarder, supply.list_fragment_keys()
         missing = {
             index: self.fragments[key]
             for index, key in enumerate(keys)
             if key not in request.fragment_keys
         }
-        parcels = courier.build_parcels(supply.uplink, "Grant", len(keys), missing, supply.holder)
+        parcels = forwarder.build_parcels(supply.uplink, "Grant", len(keys), missing, supply.holder)
         template = replace(self._build_request(self._build_grant(b"", True)), is_divisible=False)
         first_request = replace(template, bits=parcels[0].bits)
         _, avoided = yield from self._route_around(first_request, self._list_avoided())
-        routing = yield from courier.route_parcels(
+        routing = yield from forwarder.route_parcels(
             parcels, replace(template, avoided_nodes=tuple(sorted(avoided - {supply.holder})))
         )
         if reason := self._find_obstacle(routing.arrival_s, routing.energy_wh):
             return reason
         self._outbox.count_energy(routing.energy_wh)
-        courier.post_parcels(parcels, missing, routing, self._state.number)
+        forwarder.post_parcels(parcels, missing, routing, self._state.number)
         supply.end_s = routing.arrival_s
-        self._state.doubtful_relays = tuple(sorted(avoided | self._list_relays(routing)))
+        self._state.avoided_relays = tuple(sorted(avoided | self._list_relays(routing)))
         return ""
 
     def _build_grant(self, weights: bytes, has_model: bool) -> Grant:
         state, committed = self._state, self._log.committed
-        is_kept = state.keepers and state.keepers[0][2] == committed.model_version
+        is_kept = (
+            state.checkpoint_holders and state.checkpoint_holders[0][2] == committed.model_version
+        )
         return Grant(
             lease=committed.lease,
             tensors=weights,
-            checkpoint=state.keepers[0][0] if is_kept and not has_model else "",
+            checkpoint=state.checkpoint_holders[0][0] if is_kept and not has_model else "",
             has_model=has_model,
             state=zlib.compress(encode_packed(committed)),
-            notice=self._outbox.build_notice(),
+            renewal=self._outbox.build_renewal(),
             rescue_count=state.rescue_count,
             probation_end_s=state.probation_end_s,
             suspects=tuple(state.suspects),
@@ -327,18 +351,18 @@ class GrantSender:
 
     def _post_grant(self, grant: Grant, routing: Routing) -> None:
         expiry_s = compute_expiry_s(self._config.energy, routing.arrival_s)
-        notice = replace(self._outbox.add_uplink(grant.notice, routing), expiry_s=expiry_s)
-        self._courier.post_bundle(self._state.leader, replace(grant, notice=notice), routing)
+        renewal = replace(self._outbox.add_uplink(grant.renewal, routing), expiry_s=expiry_s)
+        self._forwarder.post_bundle(self._state.leader, replace(grant, renewal=renewal), routing)
 
     def _list_avoided(self) -> set[int]:
-        return {*self._state.doubtful_relays, *self._state.suspects}
+        return {*self._state.avoided_relays, *self._state.suspects}
 
     def _list_suspects(self) -> tuple[int, ...]:
         suspects = np.flatnonzero(self._log.committed.suspects).tolist()
         return tuple(sorted({*suspects, *self._state.suspects}))
 
     def _build_request(self, grant: Grant) -> RouteRequest:
-        request = self._courier.build_request(self._state.leader, grant)
+        request = self._forwarder.build_request(self._state.leader, grant)
         return replace(request, suspects=self._list_suspects())
 
     def _list_relays(self, routing: Routing) -> set[int]:
@@ -353,15 +377,17 @@ class GrantSender:
         A relay whose crosslinks have failed accepts a parcel from a station, and then drops it.
         Return the routing, and avoided if it has been honoured.
         """
-        courier, holder = self._courier, request.destination
-        routing = yield from courier.route_request(request)
-        latest_s = courier.time_s + self._outbox.compute_interval_s()
-        latest_s += len(routing.routes) * (routing.arrival_s - courier.time_s)
-        # The crosslinks of a doubtful holder may have failed, so it is first tried without relays.
-        options = [set(range(courier.node)), avoided] if holder in avoided else [avoided]
+        forwarder, holder = self._forwarder, request.destination
+        routing = yield from forwarder.route_request(request)
+        latest_s = forwarder.time_s + self._outbox.compute_interval_s()
+        latest_s += len(routing.routes) * (routing.arrival_s - forwarder.time_s)
+        # The crosslinks of a suspect holder may have failed, so it is first tried without relays.
+        options = [set(range(forwarder.node)), avoided] if holder in avoided else [avoided]
         for nodes in options if routing.routes and avoided else ():
             avoided_nodes = tuple(sorted(nodes - {holder}))
-            detour = yield from courier.route_request(replace(request, avoided_nodes=avoided_nodes))
+            detour = yield from forwarder.route_request(
+                replace(request, avoided_nodes=avoided_nodes)
+            )
             if detour.arrival_s <= latest_s:
                 return detour, avoided
         return routing, set()

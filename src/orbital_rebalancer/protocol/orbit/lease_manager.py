@@ -13,8 +13,10 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX
 from orbital_rebalancer.protocol.effects import Effects
-from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.stopping import Stop
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder, join_fragments
 from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
     CheckpointOrder,
@@ -32,11 +34,9 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Transmit,
     Wake,
 )
-from orbital_rebalancer.protocol.orbit.courier import Courier, join_fragments
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.orbit.grants import GrantSender, GroundOutbox
 from orbital_rebalancer.protocol.orbit.lease_state import LeaseState
-from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
@@ -61,9 +61,9 @@ class LeaseManager:
         """Set by the time service. Only the horizon or a table's end closes the lease earlier."""
         self._ground, parts = len(log.committed.silent), log.journal.ground_parts
         state = _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
-        self._courier = Courier(config, self._ground, state.mailbox, parts)
-        self._outbox = GroundOutbox(config, log, self._courier, state)
-        self._grants = GrantSender(config, log, self._courier, self._outbox, parts)
+        self._forwarder = BundleForwarder(config, self._ground, state.bundle_queue, parts)
+        self._outbox = GroundOutbox(config, log, self._forwarder, state)
+        self._grants = GrantSender(config, log, self._forwarder, self._outbox, parts)
         self._reports: dict[str, Report] = {
             name: _REPORT_DECODER.decode(parts[name])
             for name in self._list_report_names()
@@ -115,7 +115,7 @@ class LeaseManager:
     def _find_accepted_checkpoint(self) -> str:
         """Return the bundle of the newest version, once the present evaluations are complete."""
         state, head_hash = self._state, self._log.head_hash
-        checkpoint = state.keepers[0][0] if state.keepers else ""
+        checkpoint = state.checkpoint_holders[0][0] if state.checkpoint_holders else ""
         for _, name, _ in state.evaluations if self._is_evaluating else ():
             report = self._reports[name]
             if slice_entries(report.parent_hash, report.entries, head_hash):
@@ -155,33 +155,35 @@ class LeaseManager:
 
     def build_status(self) -> Status:
         state, committed = self._state, self._log.committed
-        time_s, due_s = max(state.mailbox.clock_s, committed.time_s), math.inf
+        time_s, due_s = max(state.bundle_queue.clock_s, committed.time_s), math.inf
         if self.is_leased:
             due_s = min(self._get_due_s(), self._training.horizon_s, self._get_reports_end_s())
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
-        due_s = state.mailbox.clock_s if state.unanswered else due_s
-        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+        due_s = state.bundle_queue.clock_s if state.unanswered else due_s
+        return Status(state.bundle_queue.clock_s, due_s, list(state.bundle_queue.outbox))
 
     def grant_lease(self, holder: int) -> Effects[None]:
         return self._append_lease(holder, self._log.committed.time_s, "granted")
 
     def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
-        courier, state = self._courier, self._state
-        parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
-        state.mailbox.clock_s = time_s
+        forwarder, state = self._forwarder, self._state
+        parcel = (
+            forwarder.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
+        )
+        state.bundle_queue.clock_s = time_s
         yield from self._load_reports()
         if isinstance(call, Transmit) and parcel is not None:
-            yield from courier.transmit_parcel(parcel, call)
+            yield from forwarder.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
             if call.is_accepted and parcel.key in state.probes:
                 state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
-            yield from courier.acknowledge_parcel(parcel, call)
+            yield from forwarder.acknowledge_parcel(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
-            keepers = courier.list_common_keepers(call.parcel)
-            if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
-                yield from self._open_bundle(call.parcel.bundle, fragments, keepers)
+            checkpoint_holders = forwarder.list_common_checkpoint_holders(call.parcel)
+            if fragments := (yield from forwarder.accept_parcel(call.parcel, call.data)):
+                yield from self._open_bundle(call.parcel.bundle, fragments, checkpoint_holders)
             yield from self._save_state()
         elif isinstance(call, Wake):
             yield from self._handle_wake()
@@ -189,7 +191,7 @@ class LeaseManager:
         return replace(self.build_status(), committed_checkpoint=self._find_accepted_checkpoint())
 
     def _open_bundle(
-        self, name: str, fragments: list[bytes], keepers: tuple[int, ...]
+        self, name: str, fragments: list[bytes], checkpoint_holders: tuple[int, ...]
     ) -> Effects[None]:
         state, bundle = self._state, join_fragments(fragments)
         is_open = self.is_leased and not (state.is_stopping or state.is_returned)
@@ -202,14 +204,16 @@ class LeaseManager:
         elif not (
             isinstance(bundle, Report) and is_open and (needs_evaluation or state.evaluations)
         ):
-            self._handle_bundle(name, bundle, keepers)
+            self._handle_bundle(name, bundle, checkpoint_holders)
         elif all(name != other for _, other, _ in state.evaluations):  # a retry may repeat it
             if needs_evaluation:
                 state.report_files[name] = yield from self._log.server.store_report(fragments)
             self._reports[name] = bundle
-            state.evaluations.append((self._courier.time_s, name, keepers))
+            state.evaluations.append((self._forwarder.time_s, name, checkpoint_holders))
 
-    def _handle_bundle(self, name: str, bundle: Bundle, keepers: tuple[int, ...]) -> None:
+    def _handle_bundle(
+        self, name: str, bundle: Bundle, checkpoint_holders: tuple[int, ...]
+    ) -> None:
         state = self._state
         if not isinstance(bundle, Heartbeat | Report):
             return
@@ -217,27 +221,23 @@ class LeaseManager:
         if bundle.leader is None:
             if is_current and state.is_stopping and isinstance(bundle, Heartbeat):
                 free_s = bundle.busy_until_s if self._log.stopping.awaits_satellites else 0.0
-                state.due_s = max(self._courier.time_s, free_s)
+                state.due_s = max(self._forwarder.time_s, free_s)
             return
-        needs_notice = isinstance(bundle, Heartbeat)
+        needs_renewal = isinstance(bundle, Heartbeat)
         if is_current and not (state.is_stopping or state.is_returned):
-            state.doubtful_relays = ()
+            state.avoided_relays = ()
             if isinstance(bundle, Heartbeat):
                 self._note_heartbeat(bundle, bundle.leader)
             else:
-                needs_notice = bool(state.waiting)
+                needs_renewal = bool(state.waiting)
                 self._reports[name] = bundle
-                state.waiting = [*state.waiting, (name, keepers)][-MAX_WAITING_COUNT:]
-        if needs_notice and bundle.leader not in state.unanswered:
+                state.waiting = [*state.waiting, (name, checkpoint_holders)][-MAX_WAITING_COUNT:]
+        if needs_renewal and bundle.leader not in state.unanswered:
             state.unanswered.append(bundle.leader)
 
     def _note_heartbeat(self, heartbeat: Heartbeat, leader: int) -> None:
         """That of a fork which can no longer be committed says nothing about the lease."""
-        log, (base_hash, digest) = self._log, heartbeat.branch or (b"", b"")
-        head_hash = heartbeat.head_hash or log.head_hash
-        if head_hash != log.head_hash and head_hash in log.digests:
-            return
-        if base_hash == log.head_hash or base_hash not in log.digests or digest in log.digests:
+        if heartbeat.may_extend(self._log.head_hash):
             self._note_leader(leader, heartbeat.next_arrival_s + HEARTBEAT_SLACK_S)
 
     def _note_leader(self, leader: int, due_s: float) -> None:
@@ -249,12 +249,12 @@ class LeaseManager:
         if due_s >= state.due_s or is_overdue:
             state.leader = state.last_leader = leader
         state.suspects = [node for node in state.suspects if node != leader]
-        state.expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
+        state.expiry_s = compute_expiry_s(self._config.energy, self._forwarder.time_s)
         state.expect_heartbeat(max(state.due_s, due_s))
 
     def _note_delivery(self, report: Report) -> None:
         """A committed report counts as a heartbeat, and ends every rescue from the former head."""
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         if state.probation_end_s and state.supply and state.supply.holder != report.leader:
             state.unanswered = sorted({*state.unanswered, state.supply.holder})
         if state.probes or state.is_probed or state.suspects or state.rescuer is not None:
@@ -270,10 +270,10 @@ class LeaseManager:
         """Return the first of the waiting reports that include the head of the log."""
         if not self.is_leased or self._log.stopping.has_result or self._state.is_returned:
             return None
-        for name, keepers in self._state.waiting:
+        for name, checkpoint_holders in self._state.waiting:
             report = self._reports[name]
             if slice_entries(report.parent_hash, report.entries, self._log.head_hash) is not None:
-                return name, keepers
+                return name, checkpoint_holders
         return None
 
     def _has_outdated_stop(self, report: Report) -> bool:
@@ -287,7 +287,7 @@ class LeaseManager:
 
     def _accept_return(self, report: Report) -> None:
         state = self._state
-        state.is_returned, state.due_s = True, self._courier.time_s
+        state.is_returned, state.due_s = True, self._forwarder.time_s
         state.stop = None if self._has_outdated_stop(report) else report.stop
         self._outbox.unlogged_wh += report.energy_wh
 
@@ -296,7 +296,7 @@ class LeaseManager:
         log, state, checkpoints = self._log, self._state, []
         head_hash, digests = log.head_hash, set()
         if extension := self._find_extension():
-            name, keepers = extension
+            name, checkpoint_holders = extension
             report, round_count, loss = self._reports[name], log.committed.round_count, None
             suspects = log.committed.suspects
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
@@ -314,11 +314,14 @@ class LeaseManager:
                         model=model, round_count=round_count, bundle=name, data_hash=data_hash
                     )
                 )
-                state.keepers = [(name, keeper, model.version) for keeper in keepers]
+                state.checkpoint_holders = [
+                    (name, checkpoint_holder, model.version)
+                    for checkpoint_holder in checkpoint_holders
+                ]
             self._note_delivery(report)
             if report.is_final:
                 self._accept_return(report)
-                state.doubtful_relays = (report.leader,) if suspects.any() else ()
+                state.avoided_relays = (report.leader,) if suspects.any() else ()
         state.waiting = [
             waiting
             for waiting in state.waiting
@@ -333,7 +336,7 @@ class LeaseManager:
             for name in [waiting for waiting, _ in state.waiting]
             + [name for _, name, _ in state.evaluations if name not in state.report_files]
         }
-        parts |= self._grants.fragments | self._courier.data | {"lease": encode(state)}
+        parts |= self._grants.fragments | self._forwarder.data | {"lease": encode(state)}
         changes = {
             name: parts.get(name)
             for name in sorted(saved.keys() | parts.keys())
@@ -345,7 +348,7 @@ class LeaseManager:
         yield from log.append_record(
             Delivery(
                 previous_hash=head_hash,
-                time_s=self._courier.time_s,
+                time_s=self._forwarder.time_s,
                 checkpoints=tuple(checkpoints),
                 parts=changes,
                 energy_wh=energy_wh,
@@ -353,7 +356,7 @@ class LeaseManager:
         )
 
     def _handle_wake(self) -> Effects[None]:
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         if self.is_leased and time_s >= self._training.horizon_s:
             return (yield from self._append_lease(None, time_s, "the horizon has passed"))
         is_ending = state.is_returned or self._find_extension()
@@ -368,9 +371,9 @@ class LeaseManager:
                 state.due_s = time_s + self._training.contact_wait_s
         elif self.is_leased and time_s >= self._get_due_s() and not self._find_extension():
             if self._is_evaluating:
-                _, name, keepers = state.evaluations.pop(0)
+                _, name, checkpoint_holders = state.evaluations.pop(0)
                 state.report_files.pop(name, None)
-                self._handle_bundle(name, self._reports[name], keepers)
+                self._handle_bundle(name, self._reports[name], checkpoint_holders)
                 return (yield from self._save_state())
             if state.is_stopping or state.is_returned or not (yield from self._handle_silence()):
                 return (yield from self._end_lease())
@@ -384,18 +387,18 @@ class LeaseManager:
         assert committed.lease_holder is not None
         self._grants.cancel_supply()
         self._outbox.state = LeaseState(
-            previous.mailbox,
+            previous.bundle_queue,
             committed.lease,
             last_leader=committed.lease_holder,
-            keepers=previous.keepers,
-            doubtful_relays=previous.doubtful_relays,
-            expiry_s=compute_expiry_s(self._config.energy, self._courier.time_s),
+            checkpoint_holders=previous.checkpoint_holders,
+            avoided_relays=previous.avoided_relays,
+            expiry_s=compute_expiry_s(self._config.energy, self._forwarder.time_s),
         )
         self._note_obstacle((yield from self._grants.send_grant(committed.lease_holder)))
 
     def _note_obstacle(self, reason: str) -> None:
         """Unless reason is empty, the holder gets no model. A silent leader may yet be alive."""
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         if reason and not state.rescue_count:
             state.stop, state.is_returned, state.due_s = ("infeasible", reason), True, time_s
         elif reason:
@@ -408,7 +411,7 @@ class LeaseManager:
 
         Return False if the lease is to end, because no satellite can or should lead.
         """
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         has_answered = state.supply is not None and state.supply.has_answered
         if state.rescuer is not None:
             if self._log.rescue_s != time_s:  # a new coordinator may repeat the call
@@ -419,7 +422,7 @@ class LeaseManager:
             self._note_obstacle((yield from self._grants.send_grant(state.rescuer)))
         elif not state.is_probed:
             yield from self._send_probe()
-        elif time_s < state.mailbox.reassembly_deadline_s or (
+        elif time_s < state.bundle_queue.reassembly_deadline_s or (
             has_answered and self._grants.is_uplinking
         ):
             state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
@@ -432,7 +435,7 @@ class LeaseManager:
 
         It is no longer than that leader may have led beyond the head.
         """
-        state, time_s = self._state, self._courier.time_s
+        state, time_s = self._state, self._forwarder.time_s
         if time_s >= state.expiry_s:
             return False
         state.suspects = list(dict.fromkeys([*state.suspects, state.leader]))
@@ -448,7 +451,7 @@ class LeaseManager:
             )
             state.probation_end_s = time_s + min(probation_s, time_s - self._log.committed.time_s)
         state.expect_heartbeat(schedule.deadline_s)
-        state.rescuer = yield from self._grants.prefer_keeper(schedule.successor)
+        state.rescuer = yield from self._grants.prefer_checkpoint_holder(schedule.successor)
         return True
 
     def _end_lease(self) -> Effects[None]:
@@ -457,7 +460,7 @@ class LeaseManager:
             reason = "training has stopped"
         elif state.is_returned:
             reason = RETURN_REASON
-        yield from self._append_lease(None, self._courier.time_s, reason)
+        yield from self._append_lease(None, self._forwarder.time_s, reason)
 
     def _append_lease(self, holder: int | None, time_s: float, reason: str) -> Effects[None]:
         return self._log.append_record(self._build_lease(holder, time_s, reason))
@@ -478,26 +481,30 @@ class LeaseManager:
 
     def _answer_leader(self, leader: int) -> Effects[None]:
         """A routine answer only informs the leader, so those get MESSAGE_BUDGET_SHARE at most."""
-        state, notice = self._state, self._outbox.build_notice()
-        routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
+        state, renewal = self._state, self._outbox.build_renewal()
+        routing = yield from self._forwarder.route_bundle(leader, renewal, self._log.committed)
         if self.is_leased and leader == state.leader and not (state.is_stopping or state.waiting):
             if state.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self._outbox.budget_wh:
                 return
             state.answer_wh += routing.energy_wh
-        self._courier.post_bundle(leader, self._outbox.add_uplink(notice, routing), routing)
+        self._forwarder.post_bundle(leader, self._outbox.add_uplink(renewal, routing), routing)
 
     def _send_probe(self) -> Effects[None]:
         """A probe counts once it has left. Without a station, the lease stays."""
-        state, time_s = self._state, self._courier.time_s
-        notice = replace(self._outbox.build_notice(), needs_reply=True)
-        routing = yield from self._courier.route_bundle(state.leader, notice, self._log.committed)
+        state, time_s = self._state, self._forwarder.time_s
+        renewal = replace(self._outbox.build_renewal(), needs_reply=True)
+        routing = yield from self._forwarder.route_bundle(
+            state.leader, renewal, self._log.committed
+        )
         state.probe_deadline_s = min(state.probe_deadline_s, time_s + self._training.contact_wait_s)
         if time_s < state.probe_deadline_s and not self._outbox.can_afford(routing.energy_wh):
             state.due_s = time_s + self._outbox.compute_interval_s()
             return
-        self._courier.post_bundle(state.leader, self._outbox.add_uplink(notice, routing), routing)
+        self._forwarder.post_bundle(
+            state.leader, self._outbox.add_uplink(renewal, routing), routing
+        )
         timeout_s = yield from self._outbox.compute_reply_timeout_s(routing.arrival_s)
         if timeout_s == math.inf:
             state.is_probed = True
             return
-        state.probes[state.mailbox.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s
+        state.probes[state.bundle_queue.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s

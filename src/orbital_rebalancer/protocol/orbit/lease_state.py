@@ -4,15 +4,15 @@ import math
 
 import msgspec
 
-from orbital_rebalancer.protocol.orbit.courier import Mailbox
-from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.protocol.leading.stopping import Stop
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleQueue
 
 
 class Supply(msgspec.Struct, kw_only=True):
     """How the holder of the last Grant gets the committed model."""
 
     holder: int
-    keepers: list[int]
+    checkpoint_holders: list[int] = msgspec.field(name="keepers")
     """Those that have not been asked yet."""
     asked_count: int = 0
     has_answered: bool = False
@@ -32,7 +32,7 @@ class Supply(msgspec.Struct, kw_only=True):
 class LeaseState(msgspec.Struct):
     """The part "lease". The others are the parcels and the waiting reports."""
 
-    mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
+    bundle_queue: BundleQueue = msgspec.field(name="mailbox", default_factory=BundleQueue)
     number: int = 0
     """Of the last lease whose Grant was sent."""
     leader: int = 0
@@ -46,18 +46,20 @@ class LeaseState(msgspec.Struct):
     stop: Stop | None = None
     unanswered: list[int] = []
     waiting: list[tuple[str, tuple[int, ...]]] = []
-    """(bundle, keepers) of each uncommitted report. It may have overtaken another."""
-    keepers: list[tuple[str, int, int]] = []
+    """(bundle, checkpoint holders) of each uncommitted report. It may have overtaken another."""
+    checkpoint_holders: list[tuple[str, int, int]] = msgspec.field(
+        name="keepers", default_factory=list
+    )
     """(bundle, satellite, version) of each satellite that has kept the newest checkpoint."""
-    doubtful_relays: tuple[int, ...] = ()
+    avoided_relays: tuple[int, ...] = msgspec.field(name="doubtful_relays", default=())
     """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
     uplink_wh: float = 0.0
     answer_wh: float = 0.0
-    """See Notice."""
+    """See LeaseRenewal."""
     probe_deadline_s: float = math.inf
     """Until then, a probe that would exceed the budget waits for a cheaper route."""
     evaluations: list[tuple[float, str, tuple[int, ...]]] = []
-    """In arrival order, (arrival, bundle, keepers) of the reports that the ground has not handled.
+    """In arrival order, (arrival, bundle, checkpoint holders) of the unhandled reports.
 
     A checkpoint takes ground.round_overhead_s, and no other report overtakes it.
     """

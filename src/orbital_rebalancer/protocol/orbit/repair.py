@@ -3,19 +3,21 @@
 The amendment shares the interval of its plan, so no deadline, takeover or step moves.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.protocol.attempt import publish_plan, receive_reports
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import AdvanceTime, Effects, Record
-from orbital_rebalancer.protocol.epoch import EpochOutcome
+from orbital_rebalancer.protocol.leading.attempt import publish_plan, receive_reports
+from orbital_rebalancer.protocol.leading.epoch import EpochOutcome
+from orbital_rebalancer.protocol.leading.model_server import ModelServer
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, PlanHeader, Tag
-from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit import calls
 from orbital_rebalancer.protocol.orbit.bundles import Replica
 from orbital_rebalancer.protocol.orbit.replica import append_entry
 from orbital_rebalancer.protocol.plan_parts import build_parts
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode_packed
 from orbital_rebalancer.records.history import Rewound
@@ -33,20 +35,24 @@ def find_repair_window(schedule: Schedule) -> tuple[float, float] | None:
     return (start_s, end_s) if len(schedule.training) and start_s + MIN_WINDOW_S < end_s else None
 
 
-def repair_round(
-    replica: Replica,
-    server: ModelServer,
-    outcome: EpochOutcome,
-    term: int,
-    header: PlanHeader,
-    journaled: list[bytes],
-    withheld_wh: float,
-) -> Effects[None]:
-    """Amend the plan of outcome and header, if its round has lost updates and has a window.
+class RunningEpoch(NamedTuple):
+    """An epoch whose first plan has been executed up to its last report."""
 
-    journaled holds the entries that an interrupted execution has appended after that plan.
+    term: int
+    header: PlanHeader
+    outcome: EpochOutcome
+    journaled: list[bytes]
+    """The entries that an interrupted execution has appended after that plan."""
+
+
+def repair_round(
+    replica: Replica, server: ModelServer, epoch: RunningEpoch, withheld_wh: float
+) -> Effects[None]:
+    """Amend the plan of epoch, if its round has lost updates and has a window.
+
     withheld_wh is the part of training.energy_budget_wh that is unavailable, beyond the chain's.
     """
+    term, header, outcome, journaled = epoch
     outcome.measure_loss_share()
     window_s = find_repair_window(outcome.plans[0].schedule)
     if window_s is None or not (yield AdvanceTime(window_s[0])):

@@ -1,11 +1,11 @@
-"""How entries and notices change the fork that a leader or a standby holds."""
+"""How entries and renewals change the fork that a leader or a standby holds."""
 
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from orbital_rebalancer.protocol.messages import MAX_AMENDMENT_COUNT
-from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica
+from orbital_rebalancer.protocol.orbit.bundles import LeaseRenewal, Replica
 from orbital_rebalancer.protocol.orbit.entry_codec import compress_entry, decompress_entry
 from orbital_rebalancer.records.chain import ChainEntry, decode_entry
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -15,7 +15,7 @@ _REPLICA_DECODER = build_decoder(Replica)
 
 
 @lru_cache(MAX_AMENDMENT_COUNT + 2)
-def _decode_compressed_entry(data: bytes) -> ChainEntry:
+def decode_compressed_entry(data: bytes) -> ChainEntry:
     """The cache holds the entries of one epoch, which are read again at its commit."""
     return decode_entry(decompress_entry(data))
 
@@ -24,7 +24,7 @@ def list_open_plans(replica: Replica) -> list[Plan]:
     """Return the plan of the open epoch and any amendment. The caller checks has_open_plan."""
     plans: list[Plan] = []
     while not plans or plans[0].attempt:
-        plan = _decode_compressed_entry(replica.tail[-1 - len(plans)][1]).record
+        plan = decode_compressed_entry(replica.tail[-1 - len(plans)][1]).record
         assert isinstance(plan, Plan)
         plans.insert(0, plan)
     return plans
@@ -47,7 +47,7 @@ def append_entry(replica: Replica, payload: bytes) -> LogRecord:
 
 def append_compressed_entry(replica: Replica, data: bytes) -> LogRecord:
     """Like append_entry, for the result of compress_entry."""
-    return _extend_replica(replica, _decode_compressed_entry(data), data)
+    return _extend_replica(replica, decode_compressed_entry(data), data)
 
 
 def _extend_replica(replica: Replica, entry: ChainEntry, data: bytes) -> LogRecord:
@@ -63,14 +63,14 @@ def _extend_replica(replica: Replica, entry: ChainEntry, data: bytes) -> LogReco
     return record
 
 
-def apply_notice(replica: Replica, notice: Notice) -> bool:
+def apply_renewal(replica: Replica, renewal: LeaseRenewal) -> bool:
     """Drop the committed entries. Return False if the ground can no longer commit this fork."""
-    if (notice.lease, notice.time_s) < (replica.notice.lease, replica.notice.time_s):
+    if (renewal.lease, renewal.time_s) < (replica.renewal.lease, replica.renewal.time_s):
         return True
-    tail = replica.list_entries_after(notice.head_hash)
-    if notice.lease != replica.notice.lease or tail is None:
-        return notice.lease == replica.notice.lease and notice.epoch < replica.notice.epoch
-    replica.notice, replica.tail = notice, tail
+    tail = replica.list_entries_after(renewal.head_hash)
+    if renewal.lease != replica.renewal.lease or tail is None:
+        return renewal.lease == replica.renewal.lease and renewal.epoch < replica.renewal.epoch
+    replica.renewal, replica.tail = renewal, tail
     return True
 
 

@@ -6,17 +6,23 @@ import zlib
 import msgspec
 from msgspec.structs import replace
 
-from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effects, Record
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.model_server import ModelServer
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.model_server import ModelServer
+from orbital_rebalancer.protocol.messages import StepHint
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import (
+    MAX_FAILURE_COUNT,
+    BundleForwarder,
+    BundleQueue,
+    join_fragments,
+)
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
     CheckpointOrder,
     Grant,
-    HandoverFailure,
+    LeadershipTransferFailure,
+    LeaseRenewal,
     ModelRequest,
-    Notice,
     Replica,
     Replication,
     Resignation,
@@ -36,25 +42,21 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Transmit,
     Wake,
 )
-from orbital_rebalancer.protocol.orbit.courier import (
-    MAX_FAILURE_COUNT,
-    Courier,
-    Mailbox,
-    join_fragments,
-)
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
-from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
+from orbital_rebalancer.protocol.orbit.leader_state import OrbitLeaderState
+from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader, RoleComponents
 from orbital_rebalancer.protocol.orbit.replica import (
     append_compressed_entry,
-    apply_notice,
+    apply_renewal,
+    decode_compressed_entry,
     decode_replica,
     encode_replica,
     get_open_plan,
     list_replica_parts,
 )
 from orbital_rebalancer.protocol.orbit.standby_roles import Appointment
-from orbital_rebalancer.protocol.orbit.tenure import Tenure
-from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import StepRepeated
 from orbital_rebalancer.records.log import Commit, Plan
@@ -65,22 +67,25 @@ from orbital_rebalancer.records.tensor_files import (
     decode_tensors,
     encode_tensors,
 )
+from orbital_rebalancer.training.server_state import ServerState
 
 MAX_WAITING_COUNT = 8
 """Replications that a standby keeps while an earlier one is still on its way."""
+POSTPONEMENT_S = 20.0
+"""After a takeover, a later standby waits this long for the new leader's first Replication."""
 
 
 class RoleState(msgspec.Struct):
     """The part "role". The others are "waiting", "server", "sum", the replica's and the parcels."""
 
-    mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
-    tenure: Tenure | None = None
+    bundle_queue: BundleQueue = msgspec.field(name="mailbox", default_factory=BundleQueue)
+    leader_state: OrbitLeaderState | None = msgspec.field(name="tenure", default=None)
     epoch: int = 0
     """Of the last Replication."""
     takeover_s: float = math.inf
-    handover: tuple[int, int] = (0, 0)
-    """(epoch, successor) of this satellite's last handover."""
-    handover_bundle: str = ""
+    leadership_transfer: tuple[int, int] = msgspec.field(name="handover", default=(0, 0))
+    """(epoch, successor) of this satellite's last leadership transfer."""
+    leadership_transfer_bundle: str = msgspec.field(name="handover_bundle", default="")
     """If that had several parcels, the part that holds their data until another epoch begins."""
     checkpoints: list[str] = []
     """The last reports that it has kept. A later leader can start from one of them."""
@@ -114,7 +119,7 @@ class OrbitRole:
         self._state: RoleState = (
             _ROLE_DECODER.decode(parts["role"]) if "role" in parts else RoleState()
         )
-        self._courier = Courier(config, member.satellite, self._state.mailbox, parts)
+        self._forwarder = BundleForwarder(config, member.satellite, self._state.bundle_queue, parts)
         self._replica: Replica | None = None
         self._waiting: list[Replication] = _WAITING_DECODER.decode(parts.get("waiting", encode([])))
         self._server = ModelServer(config.model)
@@ -122,6 +127,8 @@ class OrbitRole:
             self._replica = decode_replica(parts)
             self._server.state = decode_tensors(parts["server"])
         self._saved_server_state = self._server.state
+        self._prepared_part: tuple[ServerState, bytes] = {}, b""
+        """The state that prepare_step expects, and its encoding."""
         member.has_replica = self._can_take_over()
 
     @property
@@ -130,18 +137,20 @@ class OrbitRole:
 
     def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
         """term and slot are those of the coordinator that runs the time service."""
-        courier, energy, satellite = self._courier, self._config.energy, self._member.satellite
+        forwarder, energy, satellite = self._forwarder, self._config.energy, self._member.satellite
         account = yield from self._member.read_account(time_s)
         if isinstance(call, Poll):
-            return replace(self._build_status(), clock_s=max(courier.time_s, account.clock_s))
+            return replace(self._build_status(), clock_s=max(forwarder.time_s, account.clock_s))
         if time_s < account.clock_s:  # a new time service could not poll this satellite
             return replace(self._build_status(), clock_s=account.clock_s, is_refused=True)
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
-        if courier.time_s < account.clock_s and not (
+        if forwarder.time_s < account.clock_s and not (
             is_repeated_hop and self._collect_unsaved_hop_ends_s(account) == {time_s}
         ):
-            courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
-        parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
+            forwarder.restart_parcels(account.clock_s)  # the queue lacks a hop that was debited
+        parcel = (
+            forwarder.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
+        )
         if isinstance(call, Transmit):
             load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
             if (
@@ -150,16 +159,19 @@ class OrbitRole:
                 or not (yield from self._debit_load(*load))
             ):
                 return replace(self._build_status(), is_refused=True)
-            yield from courier.transmit_parcel(parcel, call)
+            yield from forwarder.transmit_parcel(parcel, call)
             return self._build_status()
         if isinstance(call, Arrival):
             load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
-            is_repeat = self._state.mailbox.last_arrival == (call.parcel.key, time_s)
+            is_repeat = self._state.bundle_queue.last_arrival == (call.parcel.key, time_s)
             if not (is_repeat or (yield from self._debit_load(*load))):
                 return replace(self._build_status(), is_refused=True)
-        self._state.mailbox.clock_s, fragments, replica = time_s, [], self._replica
-        if self._state.tenure is not None or account.epoch > self._state.handover[0]:
-            self._state.handover_bundle = ""
+        self._state.bundle_queue.clock_s, fragments, replica = time_s, [], self._replica
+        if (
+            self._state.leader_state is not None
+            or account.epoch > self._state.leadership_transfer[0]
+        ):
+            self._state.leadership_transfer_bundle = ""
         if isinstance(call, Wake):
             yield from self._handle_wake(call, term, slot)
         elif isinstance(call, Arrival):
@@ -174,28 +186,28 @@ class OrbitRole:
         return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
 
     def _collect_unsaved_hop_ends_s(self, account: Account) -> set[float]:
-        """Return the end of each debited hop that follows the mailbox's clock."""
+        """Return the end of each debited hop that follows the bundle queue's clock."""
         ends = (key.partition(" at ")[2] for key in account.load_starts_s)
-        return {float(end) for end in ends if end and float(end) > self._courier.time_s}
+        return {float(end) for end in ends if end and float(end) > self._forwarder.time_s}
 
     def _accept_parcel(self, call: Arrival, account: Account) -> Effects[list[bytes]]:
         state, parcel = self._state, call.parcel
         if not parcel.is_urgent and parcel.lease < account.lease:
             return []  # the tensors of a revoked lease would only occupy the downlinks
-        if not (parcel.is_checkpoint and parcel.destination == self._courier.node):
-            return (yield from self._courier.accept_parcel(parcel, call.data))
-        state.mailbox.last_arrival = parcel.key, self._courier.time_s
+        if not (parcel.is_checkpoint and parcel.destination == self._forwarder.node):
+            return (yield from self._forwarder.accept_parcel(parcel, call.data))
+        state.bundle_queue.last_arrival = parcel.key, self._forwarder.time_s
         self._kept.add_fragment(parcel, call.data)
-        if state.grant is not None and state.tenure is None:
+        if state.grant is not None and state.leader_state is None:
             self._start_leading(state.grant)
         return []
 
     def _acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
-        data = self._courier.data[parcel.key]
+        data = self._forwarder.data[parcel.key]
         if call.is_accepted and parcel.is_kept:
             self._kept.add_fragment(parcel, data)
         self._kept.note_commit(call.committed_checkpoint)
-        fragments = yield from self._courier.acknowledge_parcel(parcel, call)
+        fragments = yield from self._forwarder.acknowledge_parcel(parcel, call)
         self._drop_obsolete_checkpoints(call)
         if call.is_accepted and parcel.depositary is not None and parcel.depositary != call.target:
             order = CheckpointOrder(
@@ -214,14 +226,16 @@ class OrbitRole:
         failure_count: int = 0,
     ) -> Effects[None]:
         """Send fragments, by index, of the count that the checkpoint has. See Parcel."""
-        courier = self._courier
-        parcels = courier.build_parcels(order.checkpoint, "Report", count, fragments, order.holder)
-        request = RouteRequest(
-            courier.node, order.holder, courier.time_s, 0, suspects=order.suspects
+        forwarder = self._forwarder
+        parcels = forwarder.build_parcels(
+            order.checkpoint, "Report", count, fragments, order.holder
         )
-        routing = yield from courier.route_parcels(parcels, request)
+        request = RouteRequest(
+            forwarder.node, order.holder, forwarder.time_s, 0, suspects=order.suspects
+        )
+        routing = yield from forwarder.route_parcels(parcels, request)
         parcels = [replace(parcel, failure_count=failure_count) for parcel in parcels]
-        courier.post_parcels(parcels, fragments, routing, order.lease)
+        forwarder.post_parcels(parcels, fragments, routing, order.lease)
 
     def _drop_obsolete_checkpoints(self, call: Acknowledge) -> None:
         """Drop the queued checkpoints that call.committed_checkpoint has overtaken.
@@ -231,9 +245,9 @@ class OrbitRole:
         if not call.committed_checkpoint:
             return
         waiting = (
-            item for item in self._state.mailbox.outbox if item.ready_s >= call.segments[-1][1]
+            item for item in self._state.bundle_queue.outbox if item.ready_s >= call.segments[-1][1]
         )
-        self._courier.discard_parcels(
+        self._forwarder.discard_parcels(
             [
                 item
                 for item in waiting
@@ -242,7 +256,7 @@ class OrbitRole:
         )
 
     def _can_take_over(self) -> bool:
-        return self._replica is not None and not (self._waiting or self._state.tenure)
+        return self._replica is not None and not (self._waiting or self._state.leader_state)
 
     def _debit_load(
         self, name: str, segments: Segments, power_w: float, time_s: float
@@ -251,7 +265,7 @@ class OrbitRole:
         return self._member.debit_loads(f"{name} at {time_s}", loads, time_s)
 
     def _encode_parts(self, has_replica_changed: bool) -> None:
-        parts, names = self._parts, ["waiting", self._state.handover_bundle]
+        parts, names = self._parts, ["waiting", self._state.leadership_transfer_bundle]
         names += self._kept.list_parts()
         if has_replica_changed:
             parts["waiting"] = encode(self._waiting)
@@ -260,10 +274,12 @@ class OrbitRole:
             if has_replica_changed:
                 parts |= encode_replica(self._replica)
             if self._server.state is not self._saved_server_state:
-                parts["server"] = encode_tensors(self._server.state)
+                (prepared, data), self._prepared_part = self._prepared_part, ({}, b"")
+                is_prepared = prepared is self._server.state
+                parts["server"] = data if is_prepared else encode_tensors(self._server.state)
         self._saved_server_state = self._server.state
         kept = {name: parts[name] for name in names if name in parts}
-        self._parts = kept | self._courier.data | {"role": encode(self._state)}
+        self._parts = kept | self._forwarder.data | {"role": encode(self._state)}
         self._member.has_replica = self._can_take_over()
 
     def _get_takeover_s(self) -> float:
@@ -274,131 +290,153 @@ class OrbitRole:
 
     def _build_status(self) -> Status:
         state, due_s = self._state, math.inf
-        if state.tenure is not None:
-            due_s = state.tenure.due_s
+        if state.leader_state is not None:
+            due_s = state.leader_state.due_s
         elif self._replica is not None:
             due_s = self._get_takeover_s()
             due_s = due_s if due_s < math.inf else state.takeover_s  # to drop the replica
-        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+        return Status(state.bundle_queue.clock_s, due_s, list(state.bundle_queue.outbox))
 
     def _drop_replica(self) -> None:
-        self._replica, self._state.tenure, self._server.state = None, None, {}
+        self._replica, self._state.leader_state, self._server.state = None, None, {}
+        self._server.prepared_step, self._prepared_part = None, ({}, b"")
 
-    def _build_leader(self, replica: Replica, tenure: Tenure) -> OrbitLeader:
-        components = self._config, self._member, self._courier, self._server
-        return OrbitLeader(*components, replica, tenure, self._parts.get("sum", b""))
+    def _build_leader(self, replica: Replica, leader_state: OrbitLeaderState) -> OrbitLeader:
+        components = RoleComponents(self._config, self._member, self._forwarder, self._server)
+        return OrbitLeader(components, replica, leader_state, self._parts.get("sum", b""))
 
     def _handle_wake(self, call: Wake, term: int, slot: int) -> Effects[None]:
-        state, replica, time_s = self._state, self._replica, self._courier.time_s
+        state, replica, time_s = self._state, self._replica, self._forwarder.time_s
         if replica is None or time_s < self._build_status().due_s:
             return
-        if state.tenure is not None:
-            leader = self._build_leader(replica, state.tenure)
-            parcel_count = len(state.mailbox.outbox)
+        if state.leader_state is not None:
+            leader = self._build_leader(replica, state.leader_state)
+            parcel_count = len(state.bundle_queue.outbox)
             if not (yield from leader.lead_epoch(call, term, slot)):
                 self._drop_replica()
-            self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
-            self._keep_handover(state.mailbox.outbox[parcel_count:])
+            self._parts["sum"] = leader.last_sum
+            state.leadership_transfer = leader.leadership_transfer or state.leadership_transfer
+            self._keep_leadership_transfer(state.bundle_queue.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
             yield from self._take_over(replica)
         else:  # it was dismissed, or was down at its turn
             self._drop_replica()
 
     def _take_over(self, replica: Replica) -> Effects[None]:
-        """The later standbys stay appointed, but drop their state until they get this fork's.
+        """The later standbys stay appointed and keep their state, in case this leader fails soon.
 
-        They are told so at once, since the first plan may not reach them in time.
+        Their takeover is postponed at once, since the first plan may not reach them in time.
         """
-        state, courier = self._state, self._courier
+        state, forwarder = self._state, self._forwarder
         leader = get_open_plan(replica).schedule.leader if replica.has_open_plan else None
         predecessors = () if leader is None else (leader,)
-        state.tenure = Tenure(due_s=courier.time_s, cause="takeover", predecessors=predecessors)
+        state.leader_state = OrbitLeaderState(
+            due_s=forwarder.time_s, cause="takeover", predecessors=predecessors
+        )
         state.used_appointment = state.epoch
         epoch = max(state.epoch, self._member.account.epoch if self._member.account else 0)
+        if state.later_standbys:
+            state.leader_state.takeover_s = forwarder.time_s + POSTPONEMENT_S
         for standby, appointment in state.later_standbys.items():
-            state.tenure.roles.appointed[standby] = Appointment(appointment, epoch)
-            state.tenure.standbys[standby] = b"", math.inf
-            dismissal = Replication(
-                lease=replica.notice.lease, epoch=epoch, appointment=appointment
+            state.leader_state.roles.appointed[standby] = Appointment(appointment, epoch)
+            state.leader_state.standbys[standby] = replica.head_hash, 0.0
+            postponement = Replication(
+                lease=replica.renewal.lease,
+                epoch=epoch,
+                takeover_s=state.leader_state.takeover_s,
+                appointment=appointment,
+                parent_hash=replica.head_hash,
             )
-            request = courier.build_request(standby, dismissal, replica.state)
+            request = forwarder.build_request(standby, postponement, replica.state)
             request = replace(request, suspects=(*request.suspects, *predecessors))
-            courier.post_bundle(standby, dismissal, (yield from courier.route_request(request)))
+            routing = yield from forwarder.route_request(request)
+            forwarder.post_bundle(standby, postponement, routing)
 
-    def _keep_handover(self, posted: list[Parcel]) -> None:
-        """Copy the handover among posted, if it has several parcels, since relays may lack some."""
+    def _keep_leadership_transfer(self, posted: list[Parcel]) -> None:
+        """Copy a leadership transfer of several parcels from posted, since relays may lack some."""
         if parcels := [parcel for parcel in posted if parcel.former_leader is not None]:
-            self._state.handover_bundle = name = parcels[0].bundle
-            self._parts[name] = encode([self._courier.data[parcel.key] for parcel in parcels])
+            self._state.leadership_transfer_bundle = name = parcels[0].bundle
+            self._parts[name] = encode([self._forwarder.data[parcel.key] for parcel in parcels])
 
-    def _resume_after_handover(self, failure: HandoverFailure) -> Effects[None]:
-        """Open the copy of the failed handover, at most once."""
-        state, courier = self._state, self._courier
-        if failure.bundle == state.handover_bundle:
-            state.handover_bundle = ""
-            courier.discard_parcels(
-                [parcel for parcel in courier.mailbox.outbox if parcel.bundle == failure.bundle]
+    def _resume_after_leadership_transfer(
+        self, failure: LeadershipTransferFailure
+    ) -> Effects[None]:
+        """Open the copy of the failed leadership transfer, at most once."""
+        state, forwarder = self._state, self._forwarder
+        if failure.bundle == state.leadership_transfer_bundle:
+            state.leadership_transfer_bundle = ""
+            forwarder.discard_parcels(
+                [
+                    parcel
+                    for parcel in forwarder.bundle_queue.outbox
+                    if parcel.bundle == failure.bundle
+                ]
             )
             fragments = _FRAGMENTS_DECODER.decode(self._parts[failure.bundle])
             yield from self._open_bundle(join_fragments(fragments))
 
     def _open_bundle(self, bundle: AnyBundle) -> Effects[None]:
-        tenure, lease = self._state.tenure, self._replica.notice.lease if self._replica else 0
-        if isinstance(bundle, Notice):
-            yield from self._handle_notice(bundle)
+        leader_state = self._state.leader_state
+        lease = self._replica.renewal.lease if self._replica else 0
+        if isinstance(bundle, LeaseRenewal):
+            yield from self._handle_renewal(bundle)
         elif isinstance(bundle, CheckpointOrder):
             yield from self._execute_order(bundle)
         elif bundle.lease < lease:
             return
-        elif bundle.lease == lease and tenure is not None:
-            yield from self._open_as_leader(bundle, tenure)
+        elif bundle.lease == lease and leader_state is not None:
+            yield from self._open_as_leader(bundle, leader_state)
         elif isinstance(bundle, Grant):
             if bundle.lease > lease or not self._can_take_over():  # a standby has a newer model
                 yield from self._accept_grant(bundle)
         elif isinstance(bundle, Replication):
             yield from self._accept_replication(bundle)
-        elif isinstance(bundle, HandoverFailure):
-            yield from self._resume_after_handover(bundle)
+        elif isinstance(bundle, LeadershipTransferFailure):
+            yield from self._resume_after_leadership_transfer(bundle)
 
     def _execute_order(self, order: CheckpointOrder) -> Effects[None]:
-        courier, ground = self._courier, len(self._config.genesis.levels_wh)
+        forwarder, ground = self._forwarder, len(self._config.genesis.levels_wh)
         if fragments := self._kept.get_fragments(order.checkpoint):
             self._kept.note_commit(order.checkpoint)
             yield from self._send_checkpoint(order, len(fragments), dict(enumerate(fragments)))
         else:
-            routing = yield from courier.route_bundle(ground, order)
-            courier.post_bundle(ground, order, routing)
+            routing = yield from forwarder.route_bundle(ground, order)
+            forwarder.post_bundle(ground, order, routing)
 
-    def _open_as_leader(self, bundle: AnyBundle, tenure: Tenure) -> Effects[None]:
-        """A satellite has room for one fork. A handover replaces a lesser or conceded one."""
+    def _open_as_leader(self, bundle: AnyBundle, leader_state: OrbitLeaderState) -> Effects[None]:
+        """A satellite stores one fork. A leadership transfer replaces a lesser or conceded one."""
         assert self._replica is not None
         if isinstance(bundle, Resignation):
-            tenure.roles.accept_resignation(bundle.standby, bundle.appointment)
+            leader_state.roles.accept_resignation(bundle.standby, bundle.appointment)
         elif isinstance(bundle, Grant):
             if (bundle.lease, bundle.rescue_count) > self._state.used_grant:
-                yield from self._handle_notice(replace(bundle.notice, needs_reply=True))
-            if self._state.tenure is None:
+                yield from self._handle_renewal(replace(bundle.renewal, needs_reply=True))
+            if self._state.leader_state is None:
                 yield from self._accept_grant(bundle)
         elif isinstance(bundle, Replication) and bundle.replica and bundle.downlink:
             is_lesser = self._replica.state.sample_count < bundle.replica.state.sample_count
-            if is_lesser or tenure.conceded_epoch is not None:
+            if is_lesser or leader_state.conceded_epoch is not None:
                 yield from self._accept_replication(bundle)
 
-    def _handle_notice(self, notice: Notice) -> Effects[None]:
-        state, replica, (epoch, successor) = self._state, self._replica, self._state.handover
-        if state.grant is not None and notice.time_s >= state.grant.notice.time_s:
-            is_open = notice.head_hash == state.grant.notice.head_hash
-            state.grant = state.grant if is_open and notice.expiry_s > notice.time_s else None
-        if replica is not None and state.tenure is not None:
-            if not (yield from self._build_leader(replica, state.tenure).handle_notice(notice)):
+    def _handle_renewal(self, renewal: LeaseRenewal) -> Effects[None]:
+        state = self._state
+        replica = self._replica
+        epoch, successor = self._state.leadership_transfer
+        if state.grant is not None and renewal.time_s >= state.grant.renewal.time_s:
+            is_open = renewal.head_hash == state.grant.renewal.head_hash
+            state.grant = state.grant if is_open and renewal.expiry_s > renewal.time_s else None
+        if replica is not None and state.leader_state is not None:
+            if not (
+                yield from self._build_leader(replica, state.leader_state).handle_renewal(renewal)
+            ):
                 self._drop_replica()
         elif state.grant is not None:
-            if notice.needs_reply:
+            if renewal.needs_reply:
                 yield from self._request_model(state.grant)
-        elif epoch > notice.handover_epoch:
-            notice = replace(notice, handover_epoch=epoch)
-            routing = yield from self._courier.route_bundle(successor, notice)
-            self._courier.post_bundle(successor, notice, routing)
+        elif epoch > renewal.leadership_transfer_epoch:
+            renewal = replace(renewal, leadership_transfer_epoch=epoch)
+            routing = yield from self._forwarder.route_bundle(successor, renewal)
+            self._forwarder.post_bundle(successor, renewal, routing)
 
     def _accept_grant(self, grant: Grant) -> Effects[None]:
         if (grant.lease, grant.rescue_count) > self._state.used_grant:
@@ -419,30 +457,34 @@ class OrbitRole:
         else:
             self._server.restart_from_weights(grant.tensors, committed.round_count)
         self._server.inherit_schedule(committed.round_count, committed.sample_count)
-        state, time_s = self._state, self._courier.time_s
-        expiry_s = min(grant.notice.expiry_s, compute_expiry_s(self._config.energy, time_s))
-        self._replica = Replica(state=committed, notice=replace(grant.notice, expiry_s=expiry_s))
-        state.tenure = Tenure(due_s=time_s, cause="rescue" if grant.rescue_count else "lease")
-        state.tenure.predecessors = grant.suspects
-        state.tenure.downlink.probation_end_s = grant.probation_end_s
+        state, time_s = self._state, self._forwarder.time_s
+        expiry_s = min(grant.renewal.expiry_s, compute_expiry_s(self._config.energy, time_s))
+        self._replica = Replica(state=committed, renewal=replace(grant.renewal, expiry_s=expiry_s))
+        state.leader_state = OrbitLeaderState(
+            due_s=time_s, cause="rescue" if grant.rescue_count else "lease"
+        )
+        state.leader_state.predecessors = grant.suspects
+        state.leader_state.downlink.probation_end_s = grant.probation_end_s
         state.grant, state.used_grant = None, (grant.lease, grant.rescue_count)
         return True
 
     def _request_model(self, grant: Grant) -> Effects[None]:
-        courier, ground = self._courier, len(self._config.genesis.levels_wh)
+        forwarder, ground = self._forwarder, len(self._config.genesis.levels_wh)
         request = ModelRequest(
             lease=grant.lease,
-            holder=courier.node,
-            head_hash=grant.notice.head_hash,
-            time_s=courier.time_s,
-            fragment_keys=tuple(item.key for item in courier.mailbox.inbox if item.kind == "Grant"),
+            holder=forwarder.node,
+            head_hash=grant.renewal.head_hash,
+            time_s=forwarder.time_s,
+            fragment_keys=tuple(
+                item.key for item in forwarder.bundle_queue.inbox if item.kind == "Grant"
+            ),
         )
         committed = _STATE_DECODER.decode(zlib.decompress(grant.state))
-        routing = yield from courier.route_bundle(ground, request, committed)
-        courier.post_bundle(ground, request, routing)
+        routing = yield from forwarder.route_bundle(ground, request, committed)
+        forwarder.post_bundle(ground, request, routing)
 
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
-        state, courier = self._state, self._courier
+        state, forwarder = self._state, self._forwarder
         is_overtaken = (bundle.epoch, bundle.takeover_s) < (state.epoch, state.takeover_s)
         is_used = bundle.appointment <= state.used_appointment
         if (is_overtaken or is_used) and bundle.downlink is None:
@@ -450,29 +492,47 @@ class OrbitRole:
         if bundle.leader is not None:
             state.used_appointment = bundle.appointment  # a standby that has taken over may name it
             answer = Resignation(
-                lease=bundle.lease, standby=courier.node, appointment=bundle.appointment
+                lease=bundle.lease, standby=forwarder.node, appointment=bundle.appointment
             )
-            routing = yield from courier.route_bundle(bundle.leader, answer)
-            courier.post_bundle(bundle.leader, answer, routing)
+            routing = yield from forwarder.route_bundle(bundle.leader, answer)
+            forwarder.post_bundle(bundle.leader, answer, routing)
         state.later_standbys = bundle.later_standbys
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
         else:
-            self._drop_replica()
+            if self._replica is None or bundle.parent_hash != self._replica.head_hash:
+                self._drop_replica()
             state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
         if bundle.replica is not None:
             self._replica, self._server.state = bundle.replica, decode_tensors(bundle.tensors)
         if bundle.downlink is not None:
-            self._waiting, time_s = [], self._courier.time_s
-            state.tenure = Tenure(due_s=time_s, cause="handover", downlink=bundle.downlink)
-            state.tenure.bundle_energy_wh, state.grant = bundle.energy_wh, None
-            state.tenure.roles = bundle.roles or state.tenure.roles
+            self._waiting, time_s = [], self._forwarder.time_s
+            state.leader_state = OrbitLeaderState(
+                due_s=time_s, cause="handover", downlink=bundle.downlink
+            )
+            state.leader_state.bundle_energy_wh, state.grant = bundle.energy_wh, None
+            state.leader_state.roles = bundle.roles or state.leader_state.roles
         for bundle in sorted(self._waiting, key=lambda waiting: waiting.epoch):
-            if self._replica and not state.tenure and bundle.parent_hash == self._replica.head_hash:
+            if (
+                self._replica
+                and not state.leader_state
+                and bundle.parent_hash == self._replica.head_hash
+            ):
                 state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
                 if not (yield from self._follow_entries(self._replica, bundle)):
                     self._drop_replica()
         self._waiting = [waiting for waiting in self._waiting if waiting.epoch > state.epoch]
+
+    def prepare_step(self, hint: StepHint) -> None:
+        """Fill the caches that _follow_entries reads. No state changes."""
+        replica = self._replica
+        if replica and replica.has_open_plan and hint.parent_hash == replica.head_hash:
+            recipe = get_open_plan(replica).schedule.get_recipe()
+            for _, entry in hint.entries:
+                decode_compressed_entry(entry)
+            update_sum = convert_tensors_to_update(decode_tensors(hint.tensors))
+            server_state = self._server.prepare_step(recipe, update_sum)
+            self._prepared_part = server_state, encode_tensors(server_state)
 
     def _follow_entries(self, replica: Replica, bundle: Replication) -> Effects[bool]:
         """Append the entries and repeat their step. Return whether the replica is still usable."""
@@ -485,10 +545,10 @@ class OrbitRole:
                 update_sum = convert_tensors_to_update(decode_tensors(bundle.tensors))
                 recipe, contributions = plan.schedule.get_recipe(), record.round.contributions
                 yield from self._server.take_step(recipe, update_sum, contributions)
-        return bundle.notice is None or apply_notice(replica, bundle.notice)
+        return bundle.renewal is None or apply_renewal(replica, bundle.renewal)
 
     def _debit_step(self, plan: Plan) -> Effects[bool]:
-        member, key, time_s = self._member, f"step {plan.epoch}", self._courier.time_s
+        member, key, time_s = self._member, f"step {plan.epoch}", self._forwarder.time_s
         if (load := (yield from member.find_step_load(key, plan.schedule.step_s, time_s))) is None:
             return False
         yield AskService(ChargeRequest(plan.epoch, (member.satellite, *load)))

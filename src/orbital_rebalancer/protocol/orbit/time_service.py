@@ -14,14 +14,15 @@ from collections.abc import Iterable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.effects import Effects
-from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.ground.ground_log import GroundLog
+from orbital_rebalancer.protocol.leading.attempt import ConflictError
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     CALL_EPOCH,
     MAX_AMENDMENT_COUNT,
@@ -48,6 +49,22 @@ FAULT, POLL, HOP, WAKE = range(4)
 """The kinds of events, in the order in which simultaneous ones run."""
 
 
+def _build_charge_key(parcel: Parcel, sender: int, time_s: float) -> str:
+    return f"{parcel.key} from {sender} at {time_s}"
+
+
+def _predict_status(
+    status: Status | None, parcel: Parcel, call: calls.Acknowledge
+) -> Status | None:
+    """Return the status of the sender after call, or None if call may change its other parcels."""
+    if not (status and call.is_accepted) or call.committed_checkpoint:
+        return None
+    others = [other for other in status.parcels if other.key != parcel.key]
+    if parcel.depositary is not None or any(other.route[0] == parcel.route[0] for other in others):
+        return None
+    return replace(status, parcels=others)
+
+
 class TimeService:
     def __init__(self, config: LeaderConfig, term: int, log: GroundLog) -> None:
         self._config, self._term, self._log, self._journal = config, term, log, log.journal
@@ -63,6 +80,8 @@ class TimeService:
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
         self._prepared: tuple[bytes, calls.PlanResult] | None = None
         self._is_attempt_running = False
+        self._early_charges: dict[str, ChargeWriter] = {}
+        """By its key, the writer of the hop that _charge_next_hop expects."""
 
     def run_events(self) -> Effects[None]:
         """Run until the ground leads, and its next epoch is the next event, or to the horizon."""
@@ -361,8 +380,8 @@ class TimeService:
             has_unknown_status = self._failures.keys() - state.down_satellites
             if node == self._ground and (has_unknown_status or not parcel.is_urgent):
                 yield from self._persist_clock()
-            key = f"{parcel.key} from {node} at {self._time_s}"
-            charges = ChargeWriter(self._log, key, self._time_s)
+            key = _build_charge_key(parcel, node, self._time_s)
+            charges = self._early_charges.pop(key, ChargeWriter(self._log, key, self._time_s))
             yield from charges.charge_loads(self._list_hop_loads(call))
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
@@ -382,7 +401,38 @@ class TimeService:
             is_accepted=reply is not None and not reply.is_refused,
             committed_checkpoint=reply.committed_checkpoint if reply else "",
         )
-        yield from self._call_node(node, acknowledge)
+        if node == self._ground:
+            yield from self._call_node(node, acknowledge)
+            return
+        yield self._build_send(node, tag := self._build_call_tag(), acknowledge)
+        if (expected := _predict_status(self._statuses.get(node), parcel, acknowledge)) is not None:
+            self._statuses[node] = expected  # until the reply
+            yield from self._charge_next_hop()
+        yield from self._complete_call(tag, node, node)
+
+    def _charge_next_hop(self) -> Effects[None]:
+        """While a sender stores its acknowledgement, append the Charge that would follow it.
+
+        A Charge advances no clock, so a stop repeats the same events. Only an unscheduled fault
+        can still prevent the hop, which then stays charged, as if its sender had failed in it.
+        """
+        state: effects.ClusterState = yield effects.InspectCluster()
+        has_faults = replace(state.timeline, boundary_s=-math.inf) != effects.FaultTimeline()
+        has_faults |= bool(self._failures or state.down_satellites)
+        if has_faults or self._log.meter is not None or not self.manager.is_leased:
+            return
+        due_s, kind, node, index = self._find_next_event(state.timeline)
+        if kind != HOP or node == self._ground or due_s < max(self._time_s, self._journal.time_s):
+            return
+        parcel = self._statuses[node].parcels[index]
+        hop = self._transmissions[node, parcel]
+        if not hop.is_complete or hop != self._find_transmission(parcel):
+            return
+        if not state.is_link_cut(hop.source, hop.target, hop.segments[0][0], due_s):
+            call = calls.Transmit(parcel.key, hop.source, hop.target, hop.segments, True, True)
+            key = _build_charge_key(parcel, node, due_s)
+            self._early_charges = {key: ChargeWriter(self._log, key, due_s)}
+            yield from self._early_charges[key].charge_loads(self._list_hop_loads(call))
 
     def _list_hop_loads(self, call: calls.Transmit) -> list[ChargedLoad]:
         energy, radios = self._config.energy, []

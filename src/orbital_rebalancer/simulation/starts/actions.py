@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from orbital_rebalancer.protocol.start_state import Command
+from orbital_rebalancer.protocol.start.state import Command
 from orbital_rebalancer.records.facts import StoppingLimits
 from orbital_rebalancer.records.log import get_stopping_limits, replace_limits
 from orbital_rebalancer.simulation.starts.memory_files import Directory, MemoryPath

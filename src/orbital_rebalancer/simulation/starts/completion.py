@@ -3,10 +3,10 @@
 The oracle's state decides which refusals the manual allows. The user applies the manual's remedy.
 """
 
-from orbital_rebalancer.protocol.start_state import Command
+from orbital_rebalancer.protocol.start.state import Command
 from orbital_rebalancer.records.log import replace_limits
 from orbital_rebalancer.records.log_head import hash_payload
-from orbital_rebalancer.runtime.position_file import SeenEntry
+from orbital_rebalancer.runtime.replication.position_file import SeenEntry
 from orbital_rebalancer.simulation.starts.memory_files import EMPTY_LOG_FILE, MemoryPath
 from orbital_rebalancer.simulation.starts.oracle import (
     LOG_FILE,

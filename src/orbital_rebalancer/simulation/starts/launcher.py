@@ -9,18 +9,22 @@ from typing import Any, cast
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, LimitsChangedError
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record, get_stopping_limits
+from orbital_rebalancer.results.log_guard import VerifiedChain
 from orbital_rebalancer.runs.log_compaction import compact_log
-from orbital_rebalancer.runs.log_guard import VerifiedChain
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
-from orbital_rebalancer.runtime.children import describe_failure
-from orbital_rebalancer.runtime.cluster import raise_for_stop
-from orbital_rebalancer.runtime.control import StopRun
-from orbital_rebalancer.runtime.election import RESTART_GRACE_FACTOR, Election, has_job_finished
-from orbital_rebalancer.runtime.launcher import MISMATCH_GRACE_S
-from orbital_rebalancer.runtime.log_monitor import POLL_INTERVAL_S, _LogMonitor
-from orbital_rebalancer.runtime.mirror import add_mirror
-from orbital_rebalancer.runtime.quorum import has_majority
-from orbital_rebalancer.runtime.topology import ClusterTopology
+from orbital_rebalancer.runtime.hosts.cluster import raise_for_stop
+from orbital_rebalancer.runtime.hosts.control import StopRun
+from orbital_rebalancer.runtime.hosts.election import (
+    RESTART_GRACE_FACTOR,
+    Election,
+    has_job_finished,
+)
+from orbital_rebalancer.runtime.hosts.launcher import MISMATCH_GRACE_S
+from orbital_rebalancer.runtime.hosts.log_monitor import POLL_INTERVAL_S, _LogMonitor
+from orbital_rebalancer.runtime.hosts.quorum import has_majority
+from orbital_rebalancer.runtime.hosts.topology import ClusterTopology
+from orbital_rebalancer.runtime.processes.children import describe_failure
+from orbital_rebalancer.runtime.replication.mirror import add_mirror
 from orbital_rebalancer.simulation.starts.oracle import Oracle
 from orbital_rebalancer.simulation.starts.site import (
     HISTORY_FILE,
@@ -39,10 +43,10 @@ from orbital_rebalancer.storage.commit_log import (
     read_payloads,
 )
 
-HANDOVER_KEY = "models"
+RESULT_UPLOAD_KEY = "models"
 """The metadata that stands for the models which hosts leave in etcd for host 0."""
-HANDOVER_PROBABILITY = 0.8
-"""Of the last leader's handover, which may not fit."""
+RESULT_UPLOAD_PROBABILITY = 0.8
+"""Of the last leader's result upload, which may not fit."""
 EPOCH_WALL_TIMES_S = 1.0, 5.0, 20.0
 """Each seed selects one as the upper bound."""
 COMPACTION_PROBABILITIES = 0.0, 0.2, 1.0
@@ -279,8 +283,8 @@ class Launcher:
                 yield
         self._store_models(version)
         is_host_zero_absent = all(peer._topology.host_index for peer in self._list_peers())
-        if is_host_zero_absent and self._site.rng.random() < HANDOVER_PROBABILITY:
-            self._stored_log.write_metadata(HANDOVER_KEY, b"%d" % version)
+        if is_host_zero_absent and self._site.rng.random() < RESULT_UPLOAD_PROBABILITY:
+            self._stored_log.write_metadata(RESULT_UPLOAD_KEY, b"%d" % version)
 
     def _list_absent_satellites(self) -> set[int]:
         topology = self._topology

@@ -1,4 +1,4 @@
-"""Checks what docs/several-hosts.md and docs/cli.md promise. It never calls decide_start.
+"""Checks what journal/rules/hosts.md and the manual promise. It never calls decide_start.
 
 Each violation starts with the name of its rule:
 
@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import asdict
 
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.energy_meter import compute_charged_wh
+from orbital_rebalancer.protocol.ground.energy_meter import compute_charged_wh
 from orbital_rebalancer.records.facts import Inventories, StoppingLimits
 from orbital_rebalancer.records.log import (
     Finish,

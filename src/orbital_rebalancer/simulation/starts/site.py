@@ -7,7 +7,7 @@ from functools import partial
 from random import Random
 from typing import Any, NamedTuple, Protocol
 
-from orbital_rebalancer.protocol.start_state import Command
+from orbital_rebalancer.protocol.start.state import Command
 from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.simulation.starts.memory_etcd import MemoryEtcd, MemoryEtcdClient
 from orbital_rebalancer.simulation.starts.memory_files import Directory, Machine, MemoryPath

@@ -23,46 +23,46 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base import files
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker import run_files
-from orbital_rebalancer.checker.rollback import Evidence, LogPosition
 from orbital_rebalancer.compat.reading.bundle_loads import list_older_loads
-from orbital_rebalancer.protocol.start_state import Decision, Refuse
+from orbital_rebalancer.jobs import job_setup, location, outputs
+from orbital_rebalancer.jobs.identity import HostOptions, RunIdentity, read_identity, write_identity
+from orbital_rebalancer.jobs.job_setup import PreparedJob
+from orbital_rebalancer.protocol.start.state import Decision, Refuse
+from orbital_rebalancer.records import run_files
 from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.facts import Faults, Inventories
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import Commit, Finish, FinishStatus, decode_log_record
+from orbital_rebalancer.records.rollback import Evidence, LogPosition
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.results import log_guard
+from orbital_rebalancer.results.fault_history import read_loads
+from orbital_rebalancer.results.writer import restore_deleted_models
 from orbital_rebalancer.runs import (
     cluster_run,
     finishing,
     host_directory,
     host_start,
-    job_setup,
     launch_inputs,
-    location,
-    log_guard,
-    outputs,
     resume,
     start_reader,
     stopped_log,
 )
-from orbital_rebalancer.runs.fault_history import read_loads
-from orbital_rebalancer.runs.identity import HostOptions, RunIdentity, read_identity, write_identity
-from orbital_rebalancer.runs.job_setup import PreparedJob
 from orbital_rebalancer.runs.older_charge import append_older_charge
-from orbital_rebalancer.runs.results import restore_deleted_models
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime import cluster, gauge_file, history_handover, position_file
-from orbital_rebalancer.runtime.children import describe_failure
-from orbital_rebalancer.runtime.control import StopRun
-from orbital_rebalancer.runtime.tasks import Task
-from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
+from orbital_rebalancer.runtime.files import gauge_file
+from orbital_rebalancer.runtime.hosts import cluster
+from orbital_rebalancer.runtime.hosts.control import StopRun
+from orbital_rebalancer.runtime.hosts.topology import ClusterTopology, Deployment, Fingerprint
+from orbital_rebalancer.runtime.processes.children import describe_failure
+from orbital_rebalancer.runtime.processes.tasks import Task
+from orbital_rebalancer.runtime.replication import history_upload, position_file
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.simulation.starts.launcher import HANDOVER_KEY, Launcher, Launchers
+from orbital_rebalancer.simulation.starts.launcher import RESULT_UPLOAD_KEY, Launcher, Launchers
 from orbital_rebalancer.simulation.starts.memory_files import (
     EMPTY_LOG_FILE,
     MemoryPath,
@@ -81,8 +81,9 @@ from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.transport.credentials import read_secret
 
 PATCHED_MODULE_PATTERN = re.compile(
-    r"orbital_rebalancer\.(runs\..*|runtime\.(cluster|log_monitor|mirror|topology)"
-    r"|records\.(chain|log|log_head)|checker\.run_files|storage\.(etcd_log|log_archive|log_snapshots))"
+    r"orbital_rebalancer\.((jobs|results|runs)\..*|records\.(chain|log|log_head|run_files)"
+    r"|runtime\.(hosts\.(cluster|log_monitor|topology)|replication\.mirror)"
+    r"|storage\.(etcd_log|log_archive|log_snapshots))"
 )
 MAX_IDLE_POLL_INTERVAL_S = 16.0
 
@@ -119,7 +120,7 @@ class _SimulatedLog(StoppedLog):
 
     def _collect_models(self, log: Any) -> None:
         path = _get_file(self.directory, MODELS_FILE)
-        if (version := int(log.read_metadata(HANDOVER_KEY) or 0)) > path.read_content(0):
+        if (version := int(log.read_metadata(RESULT_UPLOAD_KEY) or 0)) > path.read_content(0):
             path.write_content(version)
 
     def copy_from_etcd(self) -> None:
@@ -127,13 +128,13 @@ class _SimulatedLog(StoppedLog):
             self.update_mirror()
             self.use_log(self._collect_models)
 
-    def hand_over_tensors(self) -> None:
-        def write_handover(log: Any) -> None:
+    def upload_tensors(self) -> None:
+        def write_upload(log: Any) -> None:
             version = _get_file(self.directory, MODELS_FILE).read_content(0)
-            if log.get_length() and version > int(log.read_metadata(HANDOVER_KEY) or 0):
-                log.write_metadata(HANDOVER_KEY, b"%d" % version)
+            if log.get_length() and version > int(log.read_metadata(RESULT_UPLOAD_KEY) or 0):
+                log.write_metadata(RESULT_UPLOAD_KEY, b"%d" % version)
 
-        self.use_log(write_handover)
+        self.use_log(write_upload)
 
     def require_last_model(self, payloads: Iterator[bytes]) -> None:
         if _get_file(self.directory, MODELS_FILE).read_content(0) < _find_last_version(payloads):
@@ -288,8 +289,8 @@ class Substitutions:
             (stopped_log.StoppedLog, _SimulatedLog),
             (cluster_run.run_cluster, self._run_cluster),
             (finishing.write_summary, self._write_summary),
-            (finishing.hand_over_after_restart, _do_nothing),
-            (history_handover.delete_handovers, _do_nothing),
+            (finishing.upload_after_restart, _do_nothing),
+            (history_upload.delete_result_uploads, _do_nothing),
             (log_guard.collect_evidence, _collect_evidence),
             (TensorStore, _open_tensor_store),
             (read_loads, lambda *arguments: np.empty(0, LOAD)),

@@ -9,9 +9,9 @@ from typing import Any, cast
 from msgspec.structs import asdict, replace
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, ViolationError
-from orbital_rebalancer.protocol.start_state import Command
+from orbital_rebalancer.jobs.identity import HostOptions
+from orbital_rebalancer.protocol.start.state import Command
 from orbital_rebalancer.records.log import get_stopping_limits
-from orbital_rebalancer.runs.identity import HostOptions
 from orbital_rebalancer.runs.resume import resume_run
 from orbital_rebalancer.runs.run import launch_host
 from orbital_rebalancer.scenario.schema import Scenario

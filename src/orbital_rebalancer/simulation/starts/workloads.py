@@ -10,7 +10,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.energy_meter import compute_charged_wh
+from orbital_rebalancer.protocol.ground.energy_meter import compute_charged_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import StoppingLimits

@@ -13,8 +13,8 @@ from orbital_rebalancer.training.algorithms.factors import (
     unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
-from orbital_rebalancer.training.model import Tensors, TensorShapes
-from orbital_rebalancer.training.model_codec import MatrixFactors
+from orbital_rebalancer.training.codecs.model_codec import MatrixFactors
+from orbital_rebalancer.training.models.model import Tensors, TensorShapes
 
 TILE_COUNT = 8
 MAX_FACTOR_SIZE = 320

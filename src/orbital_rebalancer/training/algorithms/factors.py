@@ -13,8 +13,8 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import LocalTask
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
-from orbital_rebalancer.training.model import Tensors, TensorShapes
+from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.models.model import Tensors, TensorShapes
 
 INPUT_AXIS, OUTPUT_AXIS = 0, 1
 

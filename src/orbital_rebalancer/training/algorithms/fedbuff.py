@@ -6,7 +6,7 @@ from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.records.updates import WeightedSum
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd
 from orbital_rebalancer.training.algorithms.interface import LocalTask
-from orbital_rebalancer.training.update_codec import Update, UpdateCodec
+from orbital_rebalancer.training.codecs.update_codec import Update, UpdateCodec
 
 
 class NormalizedSgd(LocalSgd):

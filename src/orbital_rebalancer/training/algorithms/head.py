@@ -17,8 +17,8 @@ from orbital_rebalancer.training.algorithms.interface import (
     ServerOptimizer,
     ServerTask,
 )
-from orbital_rebalancer.training.layout import Matrix
-from orbital_rebalancer.training.model import TensorShapes
+from orbital_rebalancer.training.models.layout import Matrix
+from orbital_rebalancer.training.models.model import TensorShapes
 
 RIDGE = 0.5
 """Added to the covariance's diagonal, relative to the features' mean variance."""

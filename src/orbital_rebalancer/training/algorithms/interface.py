@@ -10,8 +10,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
-from orbital_rebalancer.training.model import LayerObserver, Model, Tensors, TensorShapes
+from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.models.model import LayerObserver, Model, Tensors, TensorShapes
 
 
 def _call_observers(

@@ -21,8 +21,8 @@ from orbital_rebalancer.training.algorithms.factors import (
 )
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import LocalTask, ServerOptimizer, ServerTask
-from orbital_rebalancer.training.layout import Matrix
-from orbital_rebalancer.training.model import TensorShapes
+from orbital_rebalancer.training.models.layout import Matrix
+from orbital_rebalancer.training.models.model import TensorShapes
 
 FACTOR_RAMP_ROUNDS = 8
 """The factors change fastest at first, so their average lengthens with the steps."""

@@ -18,7 +18,7 @@ from orbital_rebalancer.training.algorithms.factors import (
     list_blocks,
 )
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
-from orbital_rebalancer.training.model import Tensors
+from orbital_rebalancer.training.models.model import Tensors
 
 
 class LocalKfac(ClientAlgorithm):

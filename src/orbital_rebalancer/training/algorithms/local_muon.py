@@ -18,8 +18,8 @@ from orbital_rebalancer.training.algorithms.factors import (
     list_blocks,
 )
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
-from orbital_rebalancer.training.layout import Matrix
-from orbital_rebalancer.training.model import Tensors
+from orbital_rebalancer.training.models.layout import Matrix
+from orbital_rebalancer.training.models.model import Tensors
 
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
 NEWTON_SCHULZ_STEP_COUNT = 3

@@ -17,8 +17,8 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import Model, Tensors, TensorShapes
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.model import Model, Tensors, TensorShapes
 
 PROBE_BATCH_COUNTS = (2, 4)
 

@@ -10,7 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd, ServerMomentum
 from orbital_rebalancer.training.algorithms.interface import LocalTask, ServerTask
-from orbital_rebalancer.training.model import TensorShapes
+from orbital_rebalancer.training.models.model import TensorShapes
 
 
 class ScaffoldClient(LocalSgd):

@@ -5,7 +5,7 @@ A^-input_power M G^-output_power at a fixed root mean square, for the momentum M
 
 A factor is kept in its own eigenbasis, which is recomputed every Recipe.refresh_rounds. In between,
 its diagonal stands for the eigenvalues. The basis and the correlations off the diagonal are stored
-as float16, because a leader's handover ships them. A side longer than Recipe.max_factor_size gets
+as float16, because a leadership transfer ships them. A side longer than Recipe.max_factor_size gets
 a block-diagonal factor. journal/shampoo.md has the measurements.
 """
 
@@ -26,9 +26,9 @@ from orbital_rebalancer.training.algorithms.factors import (
     unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
-from orbital_rebalancer.training.layout import Matrix, Segment, write_parts
+from orbital_rebalancer.training.models.layout import Matrix, Segment, write_parts
+from orbital_rebalancer.training.models.stages import get_binomial_filter
 from orbital_rebalancer.training.server_state import ServerState
-from orbital_rebalancer.training.stages import get_binomial_filter
 
 MOMENTUM_WEIGHT_POWER = 0.35
 """A moving average's decay is raised to this power of the round's weight."""
@@ -85,7 +85,7 @@ class _Side:
         self.factors = [_load_factor(state, block) for block in blocks]
         self._damping = damping
 
-    def rotate(self, rows: Float32Array) -> Float32Array:
+    def rotate_rows(self, rows: Float32Array) -> Float32Array:
         return np.concatenate([basis.T @ rows[block.indices] for block, basis, _ in self.factors])
 
     def rotate_back(self, rows: Float32Array) -> Float32Array:
@@ -141,7 +141,7 @@ class ServerShampoo(ServerOptimizer):
             change, mean = whitening @ change, whitening @ mean
         inputs = _Side(task.state, split_axis(matrix, INPUT_AXIS, size), recipe.input_damping)
         outputs = _Side(task.state, split_axis(matrix, OUTPUT_AXIS, size), recipe.output_damping)
-        rotated = outputs.rotate(inputs.rotate(change).T)
+        rotated = outputs.rotate_rows(inputs.rotate_rows(change).T)
         input_gains, output_gains = inputs.compute_gains(0.5), outputs.compute_gains(0.5)
         inputs.add_rows(rotated.T * output_gains, decay)
         outputs.add_rows(rotated * input_gains, decay)
@@ -150,7 +150,9 @@ class ServerShampoo(ServerOptimizer):
                 if (task.step_count - 1) % self._get_refresh_rounds(factor.block) == 0:
                     side.factors[index] = _refresh_basis(factor)
                 _store_factor(task.state, side.factors[index])
-        direction = outputs.rotate(inputs.rotate(mean).T) * inputs.compute_gains(recipe.input_power)
+        direction = outputs.rotate_rows(inputs.rotate_rows(mean).T) * inputs.compute_gains(
+            recipe.input_power
+        )
         direction *= outputs.compute_gains(recipe.output_power)[:, None]
         step = inputs.rotate_back(outputs.rotate_back(direction).T)
         step *= self._compute_step_rms(task, matrix) / _compute_rms(step)

@@ -10,7 +10,7 @@ from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.factors import get_layer_ratio
 from orbital_rebalancer.training.algorithms.fedadam import divide_by_deviation
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
-from orbital_rebalancer.training.layout import Matrix, Segment, write_parts
+from orbital_rebalancer.training.models.layout import Matrix, Segment, write_parts
 
 MAX_DIRECTION = 2.0
 """Bound on each rotated element, for directions whose variance the new basis underestimates."""

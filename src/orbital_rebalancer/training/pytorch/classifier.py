@@ -6,7 +6,7 @@ from typing import Any
 
 import torch
 
-from orbital_rebalancer.training.model import ClassTensor
+from orbital_rebalancer.training.models.model import ClassTensor
 from orbital_rebalancer.training.pytorch.probing import (
     LOGIT_TOLERANCE,
     are_logits_close,

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from orbital_rebalancer.training.model import NamedArrays
+from orbital_rebalancer.training.models.model import NamedArrays
 
 _NUMPY_FLOAT_TYPES = (torch.float16, torch.float32, torch.float64)
 

@@ -2,23 +2,20 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 import numpy as np
 import torch
 from torch import nn
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.training.model import LayerObserver
+from orbital_rebalancer.training.models.model import LayerObserver
 from orbital_rebalancer.training.pytorch.probing import (
     are_logits_close,
     perturb_parameters,
     run_evaluation,
 )
-from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel
-
-if TYPE_CHECKING:
-    from orbital_rebalancer.training.pytorch.model import TorchModel
+from orbital_rebalancer.training.pytorch.tied_model import ObservedModel, TiedTorchModel
 
 Result = TypeVar("Result")
 
@@ -36,7 +33,7 @@ def _record_inputs(
         return run_module(), calls
 
 
-def has_new_head(model: "TorchModel", module: nn.Module, images: torch.Tensor) -> bool:
+def has_new_head(model: ObservedModel, module: nn.Module, images: torch.Tensor) -> bool:
     """Return whether the last matrix has a bias, is not loaded, and alone gives the logits."""
     layout = model.layout
     layers = [item for item in model.observed_layers if item.matrix in layout.matrices[-1:]]

@@ -5,8 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from orbital_rebalancer.training.models.weight_signatures import WeightSignatures, compute_signature
 from orbital_rebalancer.training.pytorch.probing import get_state
-from orbital_rebalancer.training.weight_signatures import WeightSignatures, compute_signature
 
 MAX_PATTERN_VALUE_COUNT = 8
 """A matrix with at most this many distinct values is a pattern such as an identity, not trained."""

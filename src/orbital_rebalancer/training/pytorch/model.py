@@ -18,8 +18,8 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.training.deep_recipes import is_very_deep
-from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import (
+from orbital_rebalancer.training.models.layout import ParameterLayout
+from orbital_rebalancer.training.models.model import (
     EVALUATION_CHUNK_SIZE,
     ClassTensor,
     LayerObserver,
@@ -28,6 +28,7 @@ from orbital_rebalancer.training.model import (
     Tensors,
     split_tensors,
 )
+from orbital_rebalancer.training.models.stages import add_crops
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError
 from orbital_rebalancer.training.pytorch.classifier import find_class_tensors
@@ -62,7 +63,6 @@ from orbital_rebalancer.training.pytorch.probing import (
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
 from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel, verify_kernels
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
-from orbital_rebalancer.training.stages import add_crops
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import torch
 from torch import nn
 
-from orbital_rebalancer.training.layout import Matrix
-from orbital_rebalancer.training.model import LayerObserver
+from orbital_rebalancer.training.models.layout import Matrix
+from orbital_rebalancer.training.models.model import LayerObserver
 
 
 class ObservedLayer(NamedTuple):

@@ -9,7 +9,7 @@ In Stage.TIED_UPDATE the forward pass has the whole kernel, and only the weights
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import numpy as np
 import torch
@@ -18,17 +18,9 @@ from torch.nn import functional
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Stage
-from orbital_rebalancer.training.layout import InitialWeights, ParameterLayout
-from orbital_rebalancer.training.model import LayerObserver, Model, Tensors
-from orbital_rebalancer.training.pytorch.checks import run_seeded
-from orbital_rebalancer.training.pytorch.observation import ObservedLayer
-from orbital_rebalancer.training.pytorch.probing import (
-    are_logits_close,
-    perturb_parameters,
-    preserve_state,
-    run_evaluation,
-)
-from orbital_rebalancer.training.stages import (
+from orbital_rebalancer.training.models.layout import InitialWeights, ParameterLayout
+from orbital_rebalancer.training.models.model import LayerObserver, Model, Tensors
+from orbital_rebalancer.training.models.stages import (
     count_filters,
     crop_spec,
     expand_parameters,
@@ -37,9 +29,20 @@ from orbital_rebalancer.training.stages import (
     list_shared_ranges,
     project_parameters,
 )
+from orbital_rebalancer.training.pytorch.checks import run_seeded
+from orbital_rebalancer.training.pytorch.observation import ObservedLayer
+from orbital_rebalancer.training.pytorch.probing import (
+    are_logits_close,
+    perturb_parameters,
+    preserve_state,
+    run_evaluation,
+)
 
-if TYPE_CHECKING:
-    from orbital_rebalancer.training.pytorch.model import TorchModel
+
+class ObservedModel(Model, Protocol):
+    """A whole PyTorch model, whose layers a stage replaces during its calls."""
+
+    observed_layers: list[ObservedLayer]
 
 
 class TiedConvolution:
@@ -136,7 +139,7 @@ def _tie_layers(
     }
 
 
-def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor) -> None:
+def verify_kernels(model: ObservedModel, module: nn.Module, images: torch.Tensor) -> None:
     """Keep only the Kernels of model whose tied form gives the logits of its expansion.
 
     The first layer also stays whole, as do the weights that the factory loads into a new model.
@@ -191,7 +194,7 @@ def verify_kernels(model: "TorchModel", module: nn.Module, images: torch.Tensor)
 class TiedTorchModel:
     """A stage of a TorchModel. Its calls overwrite the whole model's parameters."""
 
-    def __init__(self, whole: "TorchModel", stage: Stage) -> None:
+    def __init__(self, whole: ObservedModel, stage: Stage) -> None:
         self._whole, self.spec = whole, crop_spec(whole.spec, stage)
         self.layout = get_stage_layout(whole.layout, stage)
         self.weight_signatures, self.frozen_weights = whole.weight_signatures, whole.frozen_weights

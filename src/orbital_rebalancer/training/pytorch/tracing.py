@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from orbital_rebalancer.records.work import Kernel
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
+from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout, Segment
 from orbital_rebalancer.training.pytorch.checks import run_seeded
 from orbital_rebalancer.training.pytorch.observation import ObservedLayer
 

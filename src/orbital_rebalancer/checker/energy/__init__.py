@@ -1,0 +1,1 @@
+"""Verifies the batteries, and what each action was charged (P4)."""

@@ -1,0 +1,87 @@
+"""Checks that a trainer is charged exactly its operations, at the same scale as the server."""
+
+import math
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.checker.energy.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.log.commit_log import LogReplay
+from orbital_rebalancer.records.log import Commit, RoundSpec
+from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.work import CODEC_FLOPS
+from orbital_rebalancer.scenario.schema import Scenario
+
+FIRST_FORMAT_WITH_WORK = 8
+
+
+def check_training_charges(
+    scenario: Scenario, log: LogReplay, tiles_per_s: FloatArray, findings: Findings
+) -> None:
+    """Check each round's costs against its operations, and its TRAINING rows against its costs."""
+    median_tiles_per_s = float(np.median(tiles_per_s))
+    flop_s = compute_nominal_ratio(scenario, log) / scenario.get_satellite_flops(median_tiles_per_s)
+    factors = _collect_speed_factors(log)
+    for epoch in log.epochs:
+        plan, spec = epoch.plans[0], epoch.spec
+        if spec is None or plan.format_version < FIRST_FORMAT_WITH_WORK:
+            continue
+        speeds = tiles_per_s.copy()
+        for satellite, factor in factors.get(id(epoch.base.commit), {}).items():
+            speeds[satellite] *= factor
+        for error in (
+            _describe_wrong_costs(spec, flop_s * median_tiles_per_s),
+            _describe_long_training(spec, plan.schedule, speeds),
+        ):
+            if error:
+                findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
+
+
+def _collect_speed_factors(log: LogReplay) -> dict[int, dict[int, float]]:
+    """Return, by a commit's id, the factor in each slow satellite's last report on its chain."""
+    factors: dict[int, dict[int, float]] = {}
+    for state in log.states.values():
+        if isinstance(commit := state.record, Commit) and state.parent:
+            earlier = factors.get(id(state.parent.commit), {})
+            kept = {node: factor for node, factor in earlier.items() if not commit.reported[node]}
+            factors[id(commit)] = kept | {
+                node: factor
+                for node, peer, factor in commit.get_measured_rates()
+                if node == peer and factor > 0 and 0 <= node < log.satellite_count
+            }
+    return factors
+
+
+def _describe_wrong_costs(spec: RoundSpec, samples_per_flop: float) -> str:
+    if (work := spec.trainer_work) is None:
+        return "the plan does not record a trainer's operations"
+    codec_flops = CODEC_FLOPS * (spec.value_count + spec.exact_count + work.decoded_value_count)
+    if not spec.server_flops >= codec_flops:
+        return f"the server's {spec.server_flops:g} operations omit the codecs' {codec_flops}"
+    for name, cost, tile_flops, parameter_flops in zip(
+        ("sample_cost", "fixed_sample_cost"),
+        (spec.sample_cost, spec.fixed_sample_cost),
+        np.add(work.tile_flops, (work.pass_flops, 0)),
+        np.add(work.parameter_flops, (0, codec_flops)),
+        strict=True,
+    ):
+        expected = tile_flops / work.whole_pass_flops + samples_per_flop * parameter_flops
+        if not math.isclose(cost, expected, rel_tol=RELATIVE_TOLERANCE):
+            return f"{name} is {cost:g} samples, but its operations take {expected:g}"
+    return ""
+
+
+def _describe_long_training(spec: RoundSpec, schedule: Schedule, tiles_per_s: FloatArray) -> str:
+    """contributions.py reports a training that is too short."""
+    satellites = schedule.training["satellite"]
+    work = spec.fixed_sample_cost + spec.sample_cost * schedule.sample_counts[satellites].sum(1)
+    durations_s = schedule.training["end_s"] - schedule.training["start_s"]
+    excess_s = durations_s - work / tiles_per_s[satellites]
+    if excess_s.max(initial=0) <= TIME_TOLERANCE_S:
+        return ""
+    return (
+        f"satellite {satellites[excess_s.argmax()]} is charged {excess_s.max():g} s more than its "
+        "samples take"
+    )

@@ -1,0 +1,1 @@
+"""Reads the recorded events, and replays them against the log."""

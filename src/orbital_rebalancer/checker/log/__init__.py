@@ -1,0 +1,1 @@
+"""Verifies the commit log, its leaders and its models (P2)."""

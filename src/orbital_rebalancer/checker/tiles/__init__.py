@@ -1,0 +1,1 @@
+"""Verifies that no tile is lost or has two owners (P1)."""

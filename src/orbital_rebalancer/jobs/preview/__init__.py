@@ -1,0 +1,1 @@
+"""What `validate` and `plan` say about a job before it runs."""

@@ -1,0 +1,284 @@
+"""The memory and disk that a run needs. journal/grid-runner.md has the measurements."""
+
+import contextlib
+import math
+import resource
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+
+from orbital_rebalancer.base.engines import Engine
+from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.base.processes.parallel import call_in_worker
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.datasets.large_arrays import fits_in_memory
+from orbital_rebalancer.jobs.inputs import Inputs
+from orbital_rebalancer.jobs.preview.fedbuff_plan import forecast_schedule
+from orbital_rebalancer.jobs.preview.forecasts import ForecastJob, load_forecast
+from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    MAX_CHECKPOINT_ROUND_COUNT,
+)
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.references import REFERENCE_BYTES
+from orbital_rebalancer.runtime.hosts.host import must_conserve_memory
+from orbital_rebalancer.runtime.processes.model_workers import count_model_workers
+from orbital_rebalancer.storage.tile_store import COMPACTION_EPOCH_COUNT
+from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
+from orbital_rebalancer.training.client_round import ClientInput
+from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
+from orbital_rebalancer.training.models.network import Network
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.round import build_broadcast, compute_update
+from orbital_rebalancer.training.server_state import initialize_state
+
+BASE_MEMORY_BYTES = 130 * 2**20
+SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
+IDLE_SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 7 * 2**19, "in-process": 2**16}
+"""Of a satellite that gets no plan. Both include 1.2 MiB of the kernel's for a process."""
+IN_PROCESS_MEMORY_BYTES = 100 * 2**20
+"""For the planners of the engine and of the forecast (journal/in-process-engine.md)."""
+IN_PROCESS_WORKER_COUNT = 2
+"""With a large model, the in-process engine needs the memory of up to this many model workers."""
+SATELLITE_COPIED_BYTES = 9 * 2**19
+"""The pages of the launcher's heap that a forked satellite copies in the course of a job."""
+COPY_DECAY_ROUND_COUNT = 200
+"""After this many rounds, a share of 1/e of those pages is still shared."""
+MEMORY_BYTES_PER_ROUND = 24_000
+"""In the coordinator, and in the satellites that lead or have led."""
+MEMORY_BYTES_PER_SATELLITE_ROUND = 600
+MAX_GROWTH_ROUND_COUNT = MAX_CHECKPOINT_ROUND_COUNT / CHECKPOINT_SHARE
+"""After this many rounds, the interval between checkpoints no longer grows."""
+MEMORY_BYTES_PER_LATER_ROUND = 4000
+TORCH_LIBRARY_BYTES = 200 * 2**20
+NETWORK_BYTES_PER_PARAMETER = 64
+TENSOR_COPY_COUNT = 3
+"""Of the broadcast and of an update, per satellite."""
+MAX_BUFFERED_TENSOR_COUNT = 150
+"""Broadcasts and updates that a host holds at once if its satellites train in order."""
+SERVER_BYTES_PER_PARAMETER = 40
+SERVER_STATE_COPY_COUNT = 3
+REPLICA_STATE_COPY_COUNT = 5
+"""On a leading satellite or a standby, which also transfers its state and never trims its heap."""
+TRIAL_SAMPLE_COUNT = 64
+
+MAX_CAPTURE_OVERHEAD_BYTES = 4096
+"""A captured tile may have a file of its own."""
+BASE_DISK_BYTES = 2 * 2**20
+STORED_STATE_COUNT = 3
+"""Optimizer states on disk while a round commits."""
+ALGORITHMS_WITHOUT_FACTORS = ("fedavg", "fedavgm", "fedprox", "fedadam", "scaffold")
+RECORD_BYTES_PER_SATELLITE_ROUND = 1400
+"""History and log."""
+JOURNAL_BYTES_PER_SATELLITE_ROUND = 900
+EARLY_CHECKPOINT_COUNT = 250
+"""A leader in orbit sends at most this many more than one per MAX_CHECKPOINT_ROUND_COUNT."""
+RECORD_BYTES_PER_MOVED_TILE = 30
+ROUND_COUNT_MARGIN = 1.4
+MIN_ROUND_COUNT_MARGIN = 1.1
+"""For a run that ends at its horizon, where only the duration of a round is uncertain."""
+PLATEAU_ROUND_COUNT = 600
+"""Of a run whose target is unreachable, whatever the forecast."""
+MOVED_TILE_MARGIN = 1.25
+LARGE_FLEET_SATELLITE_COUNT = 200
+LARGE_FLEET_EPOCH_COUNT = 16
+"""A workload's forecast schedules only this many epochs of such a fleet. Further ones refine the
+mission time, which no estimate uses (journal/planning-time.md)."""
+FEDBUFF_EPOCH_COUNT = 1000
+
+
+class Workload(NamedTuple):
+    """What the disk and memory use of a run depend on."""
+
+    round_count: float
+    moved_tile_count: float
+    algorithms: tuple[str, ...] = ()
+    """Empty for all candidates."""
+    idle_satellite_count: int = 0
+    is_led_from_orbit: bool = False
+
+
+def bound_workload(inputs: Inputs) -> Workload:
+    """Return a workload that few runs exceed. If it fits, no forecast is needed."""
+    return Workload(2000, int(inputs.label_counts.sum()))
+
+
+@enter_stage("Forecasting the run")
+def forecast_workload(inputs: Inputs) -> Workload:
+    """Forecast the run. Raise InfeasibleError if it cannot start."""
+    profile = inputs.profile
+    is_large = inputs.world.satellite_count >= LARGE_FLEET_SATELLITE_COUNT
+    options = {"max_epoch_count": LARGE_FLEET_EPOCH_COUNT} if is_large else {}
+
+    def compute_workload() -> Workload:  # in a worker, so that the launcher's heap stays small
+        if inputs.scenario.training.is_asynchronous:
+            schedule = forecast_schedule(inputs, FEDBUFF_EPOCH_COUNT)
+            return Workload(schedule.step_count, MOVED_TILE_MARGIN * schedule.moved_tile_count)
+        job = ForecastJob(
+            inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+        )
+        forecast = load_forecast(job, **options)
+        training = inputs.scenario.training
+        horizon_ratio = training.horizon_s / max(forecast.mission_time_s, 1.0)
+        margin = min(ROUND_COUNT_MARGIN, MIN_ROUND_COUNT_MARGIN * max(horizon_ratio, 1.0))
+        round_count = margin * forecast.round_count
+        if (
+            not forecast.reaches_target
+            and training.stop_on_plateau
+            and not training.has_fixed_duration
+        ):
+            round_count = min(round_count, bound_workload(inputs).round_count)
+        if profile.unreachable_reason:
+            round_count = max(round_count, PLATEAU_ROUND_COUNT)
+        moved_count = MOVED_TILE_MARGIN * forecast.moved_tile_count
+        idle_count = 0 if profile.unreachable_reason else forecast.idle_satellite_count
+        is_led_from_orbit = forecast.aggregator == "orbit"
+        return Workload(
+            round_count, moved_count, forecast.algorithms, idle_count, is_led_from_orbit
+        )
+
+    return call_in_worker(compute_workload)
+
+
+def estimate_base_disk_bytes(inputs: Inputs) -> int:
+    """Return the part of estimate_disk_bytes that every host needs, with the stored images."""
+    dataset = inputs.dataset
+    arrays = dataset.training_images, dataset.validation.tiles, dataset.test.tiles
+    return BASE_DISK_BYTES + sum(array.nbytes for array in arrays)
+
+
+def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
+    """Return the peak size of the run directory, with the initial tiles."""
+    record_byte_count = inputs.dataset.spec.record_byte_count
+    tile_byte_count = MAX_CAPTURE_OVERHEAD_BYTES + record_byte_count
+    tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
+    model_byte_count = 4 * inputs.trainer.parameter_count
+    active_count = inputs.world.satellite_count - workload.idle_satellite_count
+    round_count = version_count = workload.round_count + 2
+    if workload.is_led_from_orbit:  # Only the checkpoints become model versions.
+        checkpoint_count = EARLY_CHECKPOINT_COUNT + round_count / MAX_CHECKPOINT_ROUND_COUNT
+        version_count = min(round_count, checkpoint_count)
+    satellite_byte_count = (
+        round_count * RECORD_BYTES_PER_SATELLITE_ROUND
+        + min(round_count, 2 * COMPACTION_EPOCH_COUNT) * JOURNAL_BYTES_PER_SATELLITE_ROUND
+    )
+    recipes = _list_used_recipes(inputs, workload)
+    state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
+    byte_count = (
+        estimate_base_disk_bytes(inputs)
+        + int(inputs.label_counts.sum()) * tile_byte_count
+        + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
+        + version_count * model_byte_count
+        + active_count * satellite_byte_count
+        + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
+    )
+    return math.ceil(byte_count)
+
+
+def estimate_memory_bytes(
+    inputs: Inputs, workload: Workload, host_count: int = 1, engine: Engine = "processes"
+) -> int:
+    """Return the peak memory of the run's processes."""
+    active_count = inputs.world.satellite_count - workload.idle_satellite_count
+    initial_bytes = max(
+        _estimate_recipe_memory_bytes(inputs, recipe, host_count, engine, active_count)
+        for recipe in _list_used_recipes(inputs, workload)
+    )
+    initial_bytes += workload.idle_satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine]
+    return initial_bytes + _estimate_growth_bytes(active_count, workload.round_count, engine)
+
+
+def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Engine) -> int:
+    """Return what round_count rounds add to the memory (journal/bugs/memory-of-long-jobs.md)."""
+    process_count = satellite_count if engine == "processes" else 1
+    copied_bytes = SATELLITE_COPIED_BYTES * (1 - math.exp(-round_count / COPY_DECAY_ROUND_COUNT))
+    round_bytes = MEMORY_BYTES_PER_ROUND + satellite_count * MEMORY_BYTES_PER_SATELLITE_ROUND
+    early_count = min(round_count, MAX_GROWTH_ROUND_COUNT)
+    later_bytes = (round_count - early_count) * MEMORY_BYTES_PER_LATER_ROUND
+    return math.ceil(process_count * copied_bytes + early_count * round_bytes + later_bytes)
+
+
+def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
+    recipes = list(list_recipes(inputs.scenario, inputs.trainer.model.layout))
+    return [recipe for recipe in recipes if recipe.algorithm in workload.algorithms] or recipes
+
+
+def _estimate_recipe_memory_bytes(
+    inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine, active_count: int
+) -> int:
+    satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
+    shared_bytes = BASE_MEMORY_BYTES
+    if fits_in_memory(image_bytes := inputs.dataset.training_images.nbytes):
+        shared_bytes += 2 * image_bytes  # Otherwise the kernel evicts the mapped pages.
+    shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
+    replica_count = _count_replicas(inputs)
+    shared_bytes += (1 + replica_count) * SERVER_BYTES_PER_PARAMETER * parameter_count
+    state_count = SERVER_STATE_COPY_COUNT + replica_count * REPLICA_STATE_COPY_COUNT
+    shared_bytes += state_count * _count_state_bytes(inputs, recipe)
+    tensor_bytes = _count_tensor_bytes(inputs, recipe)
+    worker_count = count_model_workers(inputs.trainer.model)
+    if engine == "in-process":
+        training_bytes = TENSOR_COPY_COUNT * tensor_bytes
+        shared_bytes += IN_PROCESS_MEMORY_BYTES + NETWORK_BYTES_PER_PARAMETER * parameter_count
+        if worker_count:
+            shared_bytes += IN_PROCESS_WORKER_COUNT * call_in_worker(
+                partial(_measure_worker, inputs, recipe)
+            )
+    elif worker_count:
+        shared_bytes += worker_count * call_in_worker(partial(_measure_worker, inputs, recipe))
+        training_bytes = tensor_bytes
+        if must_conserve_memory(satellite_count // host_count, parameter_count, has_workers=True):
+            buffered_count = min(host_count * MAX_BUFFERED_TENSOR_COUNT, satellite_count)
+            training_bytes = tensor_bytes * buffered_count // satellite_count
+    else:
+        training_bytes = (
+            TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count
+        )
+    return shared_bytes + active_count * (SATELLITE_MEMORY_BYTES[engine] + training_bytes)
+
+
+def _count_replicas(inputs: Inputs) -> int:
+    """Return how many satellites may hold the server's state at once."""
+    if inputs.scenario.training.aggregator == "ground":
+        return 0
+    return min(1 + STANDBY_COUNT, inputs.world.satellite_count)
+
+
+def _count_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the size of the server state: a few vectors, and the factors with their eigenbases."""
+    layout = inputs.trainer.model.layout
+    if recipe.algorithm in ALGORITHMS_WITHOUT_FACTORS:
+        return 4 * 3 * layout.size
+    factor_count = sum(map(math.prod, get_factor_shapes(layout, recipe).values()))
+    return 4 * (5 * layout.size + 3 * factor_count)
+
+
+def _count_tensor_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the real size of a broadcast and an update."""
+    scenario, layout = inputs.scenario, inputs.trainer.model.layout
+    cost = compute_round_cost(recipe, layout, scenario, inputs.world.median_tiles_per_s)
+    return round(
+        (cost.broadcast_bits + cost.update_bits) / 8 / compute_nominal_ratio(layout, scenario)
+    )
+
+
+def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the peak memory of one update in a forked process. A model worker keeps that much."""
+    model, validation = inputs.trainer.model, inputs.dataset.validation
+    rng, process = np.random.default_rng(0), psutil.Process()
+    sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
+    indices = rng.integers(len(validation.labels), size=sample_count)
+    tiles, labels = validation.tiles[indices], validation.labels[indices]
+    counts = np.bincount(labels, minlength=model.layout.class_count)[np.newaxis]
+    broadcast = call_in_worker(
+        lambda: build_broadcast(
+            model.layout, initialize_state(inputs.trainer.initialize(0)), recipe, counts
+        )
+    )
+    initial_bytes = process.memory_info().rss
+    with contextlib.suppress(DivergenceError):
+        compute_update(model, recipe, broadcast, ClientInput(tiles, labels, rng, {}))
+    return max(1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - initial_bytes, 0)

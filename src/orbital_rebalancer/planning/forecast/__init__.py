@@ -1,0 +1,1 @@
+"""Rolls a decision forward without training, and explains the result."""

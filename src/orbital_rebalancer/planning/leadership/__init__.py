@@ -1,0 +1,1 @@
+"""Chooses the leading satellites, and routes and prices their leases."""

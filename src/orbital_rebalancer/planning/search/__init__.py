@@ -1,0 +1,1 @@
+"""Chooses the recipe, the trainers and the move, and reviews that choice."""

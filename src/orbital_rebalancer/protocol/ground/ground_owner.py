@@ -1,0 +1,195 @@
+"""The ground's tiles: it receives them, stores them before their handoff (P1), and trains (P3).
+
+Between epochs, the memory equals the files that the committed state names. So every coordinator
+continues from the log alone, and a rewound epoch has the same result.
+"""
+
+import math
+from typing import Any
+
+import msgspec
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.errors import DivergenceError, InputError
+from orbital_rebalancer.base.ranges import merge_ranges
+from orbital_rebalancer.base.segments import expand_ranges
+from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, run_effects
+from orbital_rebalancer.protocol.ground.version_store import VersionStore
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.messages import NodeReport, Tag, TileChunk
+from orbital_rebalancer.protocol.satellite.tile_inbox import drop_settled, list_receipts
+from orbital_rebalancer.protocol.satellite.tile_relay import RelayScope, TileRelay
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
+from orbital_rebalancer.protocol.state.retention import list_intervals
+from orbital_rebalancer.protocol.state.transfer_ledger import TransferLedger, convert_to_handoffs
+from orbital_rebalancer.records.arrays import CONTRIBUTION, DISPATCH, FRAGMENT_COUNT
+from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.ground import RECORDS_NAME, TILE_IDS_NAME, GroundFiles
+from orbital_rebalancer.records.history import GroundTrained
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.store import Reservation, TransferBuffer
+from orbital_rebalancer.records.tensor_files import NamedTensors, decode_tensors
+from orbital_rebalancer.records.tiles import list_id_runs, verify_records
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.client_round import compute_update
+from orbital_rebalancer.training.local_step import LocalStep, TileDraw
+from orbital_rebalancer.training.server_state import add_prefix, select_prefix
+
+_BUFFER_NAME, _CLIENT_PREFIX = "buffer", "client"
+_BUFFER_DECODER = build_decoder(TransferBuffer)
+
+
+def _list_tile_ids(ranges: Ranges) -> IntArray:
+    firsts, stops = np.array(merge_ranges(ranges), np.int64).reshape(-1, 2).T
+    return expand_ranges(firsts, stops - firsts)
+
+
+class GroundOwner:
+    """One term's view. For an epoch: start_epoch, receive_chunk, train_round, store_tiles."""
+
+    def __init__(self, config: LeaderConfig, server: VersionStore) -> None:
+        self._config, self._server = config, server
+        self._node = len(config.genesis.levels_wh)
+        self._records: dict[int, ByteArray] = {}
+        """By id, of the owned tiles."""
+        self._received: dict[int, ByteArray] = {}
+        """Of the complete tiles that await their handoff."""
+        self._buffer = TransferBuffer()
+        self._client_state: NamedTensors = {}
+        self._relay: TileRelay | None = None
+
+    def recover_tiles(self, committed: CommittedState) -> Effects[None]:
+        """Load the files of committed. Raise InputError if no reachable host has one intact."""
+        self._server.ground_files = committed.list_ground_files()
+        for name in self._server.ground_files:
+            if (data := (yield LoadTensors(name))) is None:
+                raise InputError(
+                    f"tensors/{name} is missing or damaged on every reachable host. It holds tiles "
+                    "of the ground, so the run cannot continue until a copy of it is restored."
+                )
+            tensors, records = decode_tensors(data), self._records
+            if name == committed.ground_buffer_file:
+                self._buffer = _BUFFER_DECODER.decode(tensors[_BUFFER_NAME].tobytes())
+                self._client_state, records = select_prefix(tensors, _CLIENT_PREFIX), self._received
+            records.update(zip(tensors[TILE_IDS_NAME].tolist(), tensors[RECORDS_NAME], strict=True))
+
+    def start_epoch(
+        self, tag: Tag, schedule: Schedule, ledger: TransferLedger
+    ) -> dict[tuple[int, int, int], int]:
+        """Return StartTimeouts.tile_streams. ledger includes the epoch's plan."""
+        hops, epochs = ledger.transfers.hops, ledger.transfers.hop_epochs
+        if tag.attempt or not (is_downlink := hops["target"] >= self._node).any():
+            return {}
+        reservations = [
+            Reservation(
+                epoch, 0.0, [], hops[is_downlink & (epochs == epoch)], np.zeros(0, DISPATCH)
+            )
+            for epoch in np.unique(epochs[is_downlink]).tolist()
+        ]
+        sizes = 8 * self._config.scenario.data.tile_bytes, self._config.genesis.record_byte_count
+        scope = RelayScope(self._node, tag, schedule.start_s, schedule.deadline_s, *sizes, math.inf)
+        self._relay = TileRelay(scope, reservations, [], self._buffer)
+        run_effects(self._relay.start_streams(), self._execute_effect)
+        return {(source, *key): stop for key, (source, _, stop) in self._relay.inbound.items()}
+
+    def receive_chunk(self, chunk: TileChunk) -> None:
+        assert self._relay is not None, "only the streams of start_epoch are delivered"
+        run_effects(self._relay.receive_chunk(chunk), self._execute_effect)
+
+    def _execute_effect(self, effect: effects.Effect) -> Any:
+        """Serve the relay from memory. store_tiles makes the result durable."""
+        match effect:
+            case effects.GetHeldRanges():
+                return []  # Only the allocation of storage reads it, and the ground has no limit.
+            case effects.StageTiles(first_id=first_id, records=records):
+                tile_ids = first_id + np.arange(len(records))
+                if is_intact := bool(verify_records(records, tile_ids).all()):
+                    self._received.update(zip(tile_ids.tolist(), records.copy(), strict=True))
+                return is_intact
+            case effects.SyncTiles(buffer=buffer):
+                self._buffer = buffer or self._buffer
+                return None
+        raise TypeError(f"the ground's store cannot execute {type(effect).__name__}")
+
+    def _list_trainable_tiles(self, committed: CommittedState) -> Ranges:
+        return list_intervals(committed.ownership, committed.ownership.owners == self._node)
+
+    def train_round(
+        self, plan: Plan, committed: CommittedState
+    ) -> Effects[tuple[PackedUpdate, RecordArray] | None]:
+        """Return the update and its CONTRIBUTION row, or None if training has diverged."""
+        schedule, config, version = plan.schedule, self._config, committed.round_count
+        assert schedule.ground_round
+        broadcast = yield from self._server.publish_broadcast(schedule)
+        draw = TileDraw(
+            committed.ownership.class_offsets.tolist(),
+            (config.scenario.seed, self._node, version),
+            schedule.ground_round.sample_counts.tolist(),
+        )
+        recipe = schedule.get_recipe()
+        step = LocalStep(config.trained_model, recipe, broadcast, draw, self._client_state)
+        ranges = step.draw_tiles(self._list_trainable_tiles(committed))
+        step.set_records(np.stack([self._records[key] for key in step.tile_ids.tolist()]))
+        try:
+            result = step.compute_result(compute_update)
+        except DivergenceError:
+            return None
+        self._client_state = result.client_state or self._client_state
+        model_hash = xxh3_64_intdigest(broadcast.data)
+        yield Record(GroundTrained(plan.epoch, ranges, version, model_hash, result.checksum))
+        row = self._node, len(step.tile_ids), result.checksum
+        return result.update, np.array([row], CONTRIBUTION)
+
+    def add_handoffs(self, commit: Commit, ledger: TransferLedger) -> Commit:
+        """Return commit with the handoffs of the tiles that have arrived by its deadline."""
+        relay, self._relay = self._relay, None
+        if relay is not None:
+            run_effects(relay.sync_buffer(commit.time_s), self._execute_effect)
+        targets = ledger.transfers.rows["target"]
+        if not (is_downlink := targets >= self._node).any():
+            return commit
+        requests = ledger.build_receipt_requests()[is_downlink].tolist()
+        held = list_id_runs(np.array(sorted(self._received), np.int64))
+        receipts, _ = list_receipts(self._buffer, requests, held)
+        reports = (
+            NodeReport(station, 0, b"", [], 0, b"", 0, receipts, [])
+            for station in np.unique(targets[is_downlink]).tolist()
+        )
+        tiles, rewinds = ledger.evaluate_receipts(reports, [])
+        handoffs, epochs = convert_to_handoffs(tiles)
+        assert commit.handoff_epochs is not None
+        return msgspec.structs.replace(
+            commit,
+            handoffs=np.concatenate((commit.handoffs, handoffs)),
+            handoff_epochs=np.concatenate((commit.handoff_epochs, epochs)),
+            rewinds=tuple(sorted((dict(rewinds) | dict(commit.rewinds)).items())),
+        )
+
+    def store_tiles(self, commit: Commit, ledger: TransferLedger) -> Effects[Commit]:
+        """Make the state after commit durable, and return commit with the names of its files."""
+        buffer = self._buffer
+        if not (buffer.received or buffer.partial_tiles or self._server.ground_files):
+            return commit
+        is_own = ledger.find_transfers(commit.get_handoff_ids())["target"] >= self._node
+        tile_ids = _list_tile_ids(commit.handoffs[is_own][["first", "stop"]].tolist())
+        tiles = self._pack_records(tile_ids) if len(tile_ids) else {}
+        self._records.update((key, self._received[key]) for key in tile_ids.tolist())
+        rows = ledger.apply_commit(commit).transfers.rows
+        firsts = rows["settled_tile_count"] * FRAGMENT_COUNT
+        buffer = drop_settled(buffer, np.column_stack((rows["id"], firsts, firsts)).tolist())
+        self._buffer = TransferBuffer(buffer.received, buffer.partial_tiles)
+        pending_ids = _list_tile_ids([receipt[2:] for receipt in buffer.received])
+        self._received = {key: self._received[key] for key in pending_ids.tolist()}
+        state = add_prefix(self._client_state, _CLIENT_PREFIX) | self._pack_records(pending_ids)
+        state[_BUFFER_NAME] = np.frombuffer(encode(self._buffer), np.uint8)
+        names = yield from self._server.store_ground_files(tiles, state)
+        return msgspec.structs.replace(commit, ground_files=GroundFiles(*names))
+
+    def _pack_records(self, tile_ids: IntArray) -> NamedTensors:
+        records = np.array([self._received[key] for key in tile_ids.tolist()], np.uint8)
+        byte_count = self._config.genesis.record_byte_count
+        return {TILE_IDS_NAME: tile_ids, RECORDS_NAME: records.reshape(-1, byte_count)}

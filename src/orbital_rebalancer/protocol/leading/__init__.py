@@ -1,0 +1,1 @@
+"""What a leader does in an epoch, on the ground or in orbit."""

@@ -1,0 +1,405 @@
+"""The bundles that a leading satellite sends."""
+
+import math
+from copy import copy
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.protocol.effects import Effects
+from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.leading.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
+from orbital_rebalancer.protocol.orbit.bundles import (
+    Bundle,
+    Heartbeat,
+    Replica,
+    Replication,
+    Report,
+    compute_heartbeat_interval_s,
+)
+from orbital_rebalancer.protocol.orbit.calls import AskService
+from orbital_rebalancer.protocol.orbit.leader_state import LeaseReturn, OrbitLeaderState
+from orbital_rebalancer.protocol.orbit.spending_estimate import SpendingEstimate
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    CHECKPOINTS_PER_PASS,
+    HEARTBEAT_INTERVAL_SHARE,
+    MAX_CHECKPOINT_ROUND_COUNT,
+    MAX_HEARTBEAT_EPOCH_COUNT,
+    MESSAGE_BUDGET_SHARE,
+    MIN_HEARTBEAT_INTERVAL_S,
+)
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.tensor_files import encode_tensors
+
+MAX_REPEATED_SHARE = 1.0
+"""After failures, a report repeats all uncommitted entries up to this ratio to its checkpoint.
+
+A leader that gets no renewal cannot learn that a report was lost, which blocks all later ones.
+"""
+RESEND_DELAY_S = 5.0
+"""A report counts as lost if the ground lacks it this long after its planned commit."""
+MIN_TAKEOVER_DELAY_S = 1.5
+TAKEOVER_LATENCY_FACTOR = 3
+"""A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
+
+MIN_RELAY_COUNT = 2
+"""A checkpoint that fewer relays keep whole is also deposited with a neighbor of the leader."""
+MAX_DEPOSIT_RATIO = 2
+"""That may cost this multiple of the checkpoint's energy, since a crosslink has two radios."""
+
+
+def map_neighbors(schedule: Schedule, silent: BoolArray) -> dict[int, int]:
+    """Return, by contact, the satellites that get the plan from the leader and are not silent."""
+    hops = schedule.hops
+    hops = hops[(hops["kind"] == HopKind.BROADCAST) & (hops["source"] == schedule.leader)]
+    hops = hops[hops["contact"] != LOOPBACK_CONTACT]
+    return dict(hops[~silent[hops["target"]]][["contact", "target"]].tolist())
+
+
+class LeaderOutbox:
+    """Sends a leader's entries and tensors to the ground, its standbys and its successor."""
+
+    def __init__(
+        self,
+        config: LeaderConfig,
+        forwarder: BundleForwarder,
+        server: ModelServer,
+        replica: Replica,
+        leader_state: OrbitLeaderState,
+    ) -> None:
+        self._forwarder = forwarder
+        self._server = server
+        self._replica = replica
+        self._leader_state = leader_state
+        self._ground, self._lease = len(replica.state.silent), replica.renewal.lease
+        self.spending = SpendingEstimate(config, forwarder, replica, leader_state)
+        self._compute_w = config.energy.compute_w
+        self._resend_delay_s = config.scenario.ground.round_overhead_s + RESEND_DELAY_S
+        self.posted_checkpoint = b""
+        self.posted_steps: dict[int, Replication] = {}
+        """By standby, the bundles with a sum that replicate_plan has posted."""
+
+    def measure_checkpoint(self) -> Effects[None]:
+        """Route a checkpoint without sending it, if a budget needs its cost before the first."""
+        downlink, forwarder = self._leader_state.downlink, self._forwarder
+        if self.spending.has_budget and downlink.checkpoint_size is None:
+            bundle = Bundle(lease=self._lease, tensors=self._server.encode_checkpoint())
+            request = forwarder.build_request(self._ground, bundle, self._replica.state)
+            if (routing := (yield from forwarder.route_request(request))).routes:
+                downlink.checkpoint_size = len(bundle.tensors), routing.energy_wh / request.bits
+
+    def _post_bundle(
+        self, destination: int, bundle: Bundle, routing: Routing, depositary: int | None = None
+    ) -> float:
+        """Return the planned arrival, which is infinite without a route."""
+        self._leader_state.bundle_energy_wh += routing.energy_wh
+        self._forwarder.post_bundle(destination, bundle, routing, depositary)
+        return routing.arrival_s
+
+    def _send_bundle(self, destination: int, bundle: Bundle) -> Effects[float]:
+        routing = yield from self._forwarder.route_bundle(destination, bundle, self._replica.state)
+        return self._post_bundle(destination, bundle, routing)
+
+    def _compute_interval_s(self, time_s: float) -> float:
+        replica = self._replica
+        return compute_heartbeat_interval_s(time_s, replica.state, replica.renewal.time_s)
+
+    def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
+        """Promise the next heartbeat from leader, which cannot send one before busy_until_s."""
+        leader_state, forwarder, state = self._leader_state, self._forwarder, self._replica.state
+        send_s = busy_until_s + self._compute_interval_s(forwarder.time_s)
+        downlink = leader_state.downlink
+        downlink.next_heartbeat = leader, send_s
+        arrival_s = yield from forwarder.predict_arrival_s(leader, self._ground, send_s, state)
+        heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
+        is_contested = leader_state.roles.succession or leader_state.conceded_epoch is not None
+        if is_contested or state.dead_links or state.silent.any():
+            heartbeat = replace(heartbeat, branch=self._replica.list_digest_prefixes())
+        downlink.heartbeat_s = arrival_s = yield from self._send_bundle(self._ground, heartbeat)
+        if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
+            downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
+
+    def _predict_answer_due_s(self, leader: int, heartbeat_s: float) -> Effects[float]:
+        """Return infinity if the ground omits the answer, so that its silence says nothing."""
+        renewal = self._replica.renewal
+        request = self._forwarder.build_request(leader, renewal)
+        routing = yield from self._forwarder.route_request(
+            replace(request, source=self._ground, ready_s=heartbeat_s)
+        )
+        if renewal.answer_wh + routing.energy_wh > MESSAGE_BUDGET_SHARE * self.spending.budget_wh:
+            return math.inf
+        return routing.arrival_s + self._compute_interval_s(routing.arrival_s)
+
+    def confirm_stop(self) -> Effects[None]:
+        """Send the last bundle of this fork."""
+        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0)
+        heartbeat = replace(heartbeat, busy_until_s=self._replica.state.time_s)
+        yield from self._send_bundle(self._ground, heartbeat)
+
+    def renew_heartbeat(self, busy_until_s: float) -> Effects[bool]:
+        """Send a heartbeat if the ground expects one before busy_until_s. Return whether so.
+
+        A leader that lacks a standby's role also sends one as soon as a new renewal could free it.
+        """
+        leader_state, time_s = self._leader_state, self._forwarder.time_s
+        sender, send_s = leader_state.downlink.next_heartbeat or (None, 0.0)
+        has_waited = time_s >= leader_state.downlink.heartbeat_s + MIN_HEARTBEAT_INTERVAL_S
+        epoch, max_count = self._replica.state.epoch, MAX_HEARTBEAT_EPOCH_COUNT
+        has_long_tail = HEARTBEAT_INTERVAL_SHARE * epoch > max_count and epoch % max_count == 0
+        needs_renewal = (leader_state.roles.awaits_commit or has_long_tail) and has_waited
+        if is_due := sender != self._forwarder.node or send_s < busy_until_s or needs_renewal:
+            yield from self.send_heartbeat(self._forwarder.node, busy_until_s)
+        return is_due
+
+    def report_progress(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
+        """Send what is due before the epoch of schedule, which spends plan_wh."""
+        downlink, deadline_s = self._leader_state.downlink, schedule.deadline_s
+        round_count = self._replica.state.round_count
+        is_heartbeat_due = yield from self.renew_heartbeat(deadline_s)
+        self._forget_reports(is_all=False)
+        if new_round_count := round_count - downlink.checkpoint_round_count:
+            is_due = new_round_count >= min(
+                int(CHECKPOINT_SHARE * round_count), MAX_CHECKPOINT_ROUND_COUNT
+            )
+            is_due |= deadline_s - downlink.checkpoint_s >= 2 * CHECKPOINT_SHARE * deadline_s
+        else:
+            # The first report of a contested fork abandons the others, which may be training.
+            is_due = is_heartbeat_due and not self._leader_state.roles.succession
+        is_due &= self._forwarder.time_s >= downlink.probation_end_s
+        if is_due and not (downlink.in_flight and self._forwarder.time_s < downlink.pause_end_s):
+            yield from self._send_report(schedule, plan_wh)
+
+    def send_final_report(self, lease_return: LeaseReturn) -> Effects[None]:
+        """Send everything that is not known to be committed.
+
+        If no route can carry that, the lease ends after the reports in flight.
+        """
+        leader_state, previous = self._leader_state, copy(self._leader_state.downlink)
+        self._forget_reports(is_all=True)
+        if (yield from self._post_final_report(self._build_report(), lease_return)):
+            return
+        leader_state.downlink = previous
+        self._forget_reports(is_all=False)
+        report = replace(self._build_report(), entries=[], tensors=b"")
+        yield from self._post_final_report(report, lease_return)
+
+    def _post_final_report(self, report: Report, lease_return: LeaseReturn) -> Effects[bool]:
+        """A heartbeat follows it, so that the ground probes if the report is lost."""
+        report = replace(
+            report,
+            is_final=True,
+            is_expired=lease_return.is_expired,
+            stop=lease_return.stop,
+            stop_limits=lease_return.stop_limits,
+        )
+        routing = yield from self._forwarder.route_request(request := self._build_request(report))
+        if not routing.routes:
+            return False
+        report = replace(report, energy_wh=self._leader_state.bundle_energy_wh + routing.energy_wh)
+        yield from self._post_report(report, request, routing)
+        arrival_s = max(arrival_s for _, arrival_s in self._leader_state.downlink.in_flight)
+        yield from self.send_heartbeat(report.leader, arrival_s)
+        return True
+
+    def answer_final_probe(self, lease_return: LeaseReturn) -> Effects[None]:
+        """Send the final report again, unless it may still arrive."""
+        self._forget_reports(is_all=False)
+        in_flight, time_s = self._leader_state.downlink.in_flight, self._forwarder.time_s
+        if in_flight and in_flight[-1][0] == self._replica.head_hash:
+            yield from self.send_heartbeat(self._forwarder.node, max(in_flight[-1][1], time_s))
+        else:
+            yield from self.send_final_report(lease_return)
+
+    def _forget_reports(self, is_all: bool) -> None:
+        """Drop the committed reports from in_flight, and all of them if one was lost."""
+        downlink, renewal = self._leader_state.downlink, self._replica.renewal
+        digests = {digest for digest, _ in self._replica.tail}
+        in_flight = [report for report in downlink.in_flight if report[0] in digests]
+        is_overdue = in_flight and in_flight[0][1] + self._resend_delay_s < renewal.time_s
+        if is_overdue and renewal.time_s < renewal.reassembly_deadline_s and not is_all:
+            downlink.pause_end_s = math.inf
+        elif is_all or is_overdue:
+            in_flight, downlink.has_lost_report = [], True
+            downlink.checkpoint_s = downlink.pause_end_s = 0.0
+        if not in_flight:
+            downlink.pause_end_s = min(downlink.pause_end_s, self._forwarder.time_s)
+            downlink.checkpoint_round_count = max(renewal.version_rounds, default=0)
+        downlink.in_flight = in_flight
+
+    def _build_report(self) -> Report:
+        """Return the entries after the reports in flight, and a checkpoint if they have a round."""
+        replica, downlink = self._replica, self._leader_state.downlink
+        parent_hash = downlink.in_flight[-1][0] if downlink.in_flight else replica.renewal.head_hash
+        has_checkpoint = replica.state.round_count > downlink.checkpoint_round_count
+        return Report(
+            lease=self._lease,
+            tensors=self._server.encode_checkpoint() if has_checkpoint else b"",
+            leader=self._forwarder.node,
+            parent_hash=parent_hash,
+            entries=replica.list_entries_after(parent_hash) or [],
+        )
+
+    def _build_request(self, report: Report) -> RouteRequest:
+        return self._forwarder.build_request(self._ground, report, self._replica.state)
+
+    def _send_report(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
+        replica, downlink, forwarder = self._replica, self._leader_state.downlink, self._forwarder
+        report = self._build_report()
+        if not report.entries:
+            return
+        if downlink.pause_end_s or replica.state.silent.any() or replica.state.failed_links:
+            # After failures, a report depends on no earlier one if that at most doubles its size.
+            tensor_bits = forwarder.count_bits(len(report.tensors), len(report.tensors))
+            if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
+                report = replace(
+                    report, parent_hash=replica.renewal.head_hash, entries=replica.tail
+                )
+        routing = yield from forwarder.route_request(request := self._build_request(report))
+        if downlink.in_flight and report.tensors:
+            unloaded = yield from forwarder.route_request(replace(request, free_s={}))
+            if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
+                return
+        if report.tensors:
+            interval_s = forwarder.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
+            delay_s = CHECKPOINTS_PER_PASS * interval_s
+            # The target needs several versions, so none is left out if the budget ends first.
+            delay_wh = plan_wh * delay_s / (schedule.deadline_s - forwarder.time_s)
+            is_later_affordable = self.spending.can_afford(delay_wh + routing.energy_wh)
+            if is_later_affordable and forwarder.time_s + delay_s < routing.arrival_s < math.inf:
+                later_request = replace(request, ready_s=forwarder.time_s + delay_s)
+                later = yield from forwarder.route_request(later_request)
+                if later.arrival_s < routing.arrival_s + interval_s:
+                    return
+        if routing.routes and self.spending.can_afford(plan_wh + routing.energy_wh):
+            depositary = yield from self._reserve_deposit(report, routing, schedule, plan_wh)
+            yield from self._post_report(report, request, routing, depositary)
+
+    def _reserve_deposit(
+        self, report: Report, routing: Routing, schedule: Schedule, plan_wh: float
+    ) -> Effects[int | None]:
+        """Return the neighbor that gets a copy of report, if one is needed and is cheap."""
+        route, *other_routes = routing.routes
+        if not report.tensors or (len(route) > MIN_RELAY_COUNT and not other_routes):
+            return None
+        neighbors = map_neighbors(schedule, self._replica.state.silent)
+        neighbor = next((node for contact, node in neighbors.items() if contact != route[0]), None)
+        if neighbor is None:
+            return None
+        deposit = yield from self._forwarder.route_bundle(neighbor, report, self._replica.state)
+        is_affordable = self.spending.can_afford(plan_wh + routing.energy_wh + deposit.energy_wh)
+        is_affordable &= deposit.energy_wh <= MAX_DEPOSIT_RATIO * routing.energy_wh
+        if not (deposit.routes and is_affordable):
+            return None
+        self._leader_state.bundle_energy_wh += deposit.energy_wh
+        return neighbor
+
+    def _post_report(
+        self, report: Report, request: RouteRequest, routing: Routing, depositary: int | None = None
+    ) -> Effects[None]:
+        downlink = self._leader_state.downlink
+        self._post_bundle(self._ground, report, routing, depositary)
+        downlink.in_flight.append((report.head_hash, routing.arrival_s))
+        downlink.unanswered_wh += routing.energy_wh
+        if downlink.has_lost_report:
+            downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
+        if report.tensors:
+            yield from self._server.publish_checkpoint(report.tensors)
+            self.posted_checkpoint = report.tensors
+            downlink.checkpoint_round_count = self._replica.state.round_count
+            downlink.checkpoint_s = self._forwarder.time_s
+            downlink.checkpoint_size = len(report.tensors), routing.energy_wh / request.bits
+
+    def transfer_leadership(self, successor: int) -> Effects[bool]:
+        """Send the whole state to successor, and return whether it has a route."""
+        replica, leader_state = self._replica, self._leader_state
+        yield from self.dismiss_standbys(replica.state.epoch)
+        bundle = Replication(
+            lease=self._lease,
+            tensors=encode_tensors(self._server.state),
+            epoch=replica.state.epoch,
+            replica=replica,
+            downlink=leader_state.downlink,
+            roles=leader_state.roles,
+        )
+        routing = yield from self._forwarder.route_bundle(successor, bundle, replica.state)
+        if not (routing.routes and self.spending.can_afford(routing.energy_wh)):
+            return False
+        yield from self.send_heartbeat(successor, routing.arrival_s)
+        bundle = replace(bundle, energy_wh=leader_state.bundle_energy_wh + routing.energy_wh)
+        return self._post_bundle(successor, bundle, routing) < math.inf
+
+    def dismiss_standbys(self, epoch: int, kept: tuple[int, ...] = ()) -> Effects[None]:
+        leader_state = self._leader_state
+        for standby in sorted(
+            {*leader_state.standbys, *leader_state.roles.appointed}.difference(kept)
+        ):
+            appointment = leader_state.roles.get_first_epoch(standby, epoch)
+            leader_state.standbys.pop(standby, None)
+            leader_state.roles.dismiss_standby(standby)
+            dismissal = Replication(
+                lease=self._lease, epoch=epoch, appointment=appointment, leader=self._forwarder.node
+            )
+            yield from self._send_bundle(standby, dismissal)
+
+    def _predict_replication_s(self, standby: int, tensors: bytes, time_s: float) -> Effects[float]:
+        """Return when a bundle with tensors that leaves at time_s will reach standby."""
+        bundle = Bundle(lease=self._lease, tensors=tensors)
+        request = self._forwarder.build_request(standby, bundle, self._replica.state)
+        routing: Routing = yield AskService(replace(request, ready_s=time_s))
+        return routing.arrival_s
+
+    def replicate_plan(self, plan: Plan, last_sum: bytes) -> Effects[dict[int, float]]:
+        """Bring the standbys up to plan, and return when each takes over.
+
+        last_sum is that of the epoch before plan.
+        """
+        replica = self._replica
+        leader_state = self._leader_state
+        deadline_s = plan.schedule.deadline_s
+        yield from self.dismiss_standbys(plan.epoch, plan.schedule.standbys)
+        takeovers_s, takeover_s, leader_state.standby_wh = {}, deadline_s, 0.0
+        appointments = {
+            node: leader_state.roles.get_first_epoch(node, plan.epoch)
+            for node in plan.schedule.standbys
+        }
+        for standby in plan.schedule.standbys:
+            parent_hash, state_arrival_s = leader_state.standbys.pop(standby, (b"", 0.0))
+            bundle = Replication(
+                lease=self._lease,
+                epoch=plan.epoch,
+                takeover_s=takeover_s,
+                appointment=appointments.pop(standby),
+                later_standbys=dict(appointments),
+            )
+            if (entries := replica.list_entries_after(parent_hash)) is None:
+                bundle = replace(
+                    bundle, tensors=encode_tensors(self._server.state), replica=replica
+                )
+            else:
+                bundle = replace(bundle, tensors=last_sum, parent_hash=parent_hash, entries=entries)
+                bundle = replace(bundle, renewal=replica.renewal)
+            routing = yield from self._forwarder.route_bundle(standby, bundle, replica.state)
+            latency_s = routing.arrival_s - self._forwarder.time_s
+            delay_s = MIN_TAKEOVER_DELAY_S + TAKEOVER_LATENCY_FACTOR * latency_s
+            next_arrival_s = yield from self._predict_replication_s(standby, last_sum, deadline_s)
+            if takeover_s + delay_s <= next_arrival_s < math.inf:
+                takeover_s = next_arrival_s  # the next Replication has to wait for a contact
+            bundle = replace(bundle, takeover_s=takeover_s + delay_s)
+            if self._post_bundle(standby, bundle, routing) < math.inf:
+                takeovers_s[standby] = takeover_s = bundle.takeover_s
+                state_arrival_s = routing.arrival_s if entries is None else state_arrival_s
+                leader_state.standbys[standby] = replica.head_hash, state_arrival_s
+                leader_state.roles.appoint_standby(standby, plan.epoch)
+                if entries and last_sum:
+                    self.posted_steps[standby] = bundle
+                step_wh = plan.schedule.step_s * float(self._compute_w[standby]) / HOUR_S
+                leader_state.bundle_energy_wh += step_wh
+                leader_state.standby_wh += step_wh + (0.0 if entries is None else routing.energy_wh)
+        leader_state.takeover_s = min(takeovers_s.values(), default=math.inf)
+        return takeovers_s

@@ -1,0 +1,1 @@
+"""The satellite's state machine and its parts."""

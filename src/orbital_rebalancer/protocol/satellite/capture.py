@@ -1,0 +1,116 @@
+"""How a satellite stores and reports the tiles that it captures (P1).
+
+A satellite acts only when a plan reaches it, so it then stores the captures since the last one.
+It owns a tile from the sync on. It keeps every capture whose number its plan does not cover yet,
+and repeats it in every report, so neither a lost report nor an abandoned fork loses a tile.
+A report gives no chain more tiles than the store can hold, so every missing tile can be restored.
+"""
+
+from collections.abc import Callable, Iterable
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges
+from orbital_rebalancer.base.ranges import (
+    contains_tiles,
+    count_tiles,
+    intersect_ranges,
+    merge_ranges,
+)
+from orbital_rebalancer.base.segments import expand_ranges
+from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, StageTiles, SyncTiles
+from orbital_rebalancer.records.captures import RANGES_PER_CLASS, CaptureReport, CaptureSchedule
+from orbital_rebalancer.records.tiles import list_id_runs
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
+
+BLINDING_FAULT_KINDS = (*PROCESS_FAULT_KINDS, "full_disk", "wipe_live_disk", "stale_live_disk")
+DAMAGING_FAULT_KINDS = ("corrupt_disk", *OLD_COPY_FAULT_KINDS)
+"""Kinds that can destroy a stored capture of any age."""
+
+
+class Camera:
+    """One satellite's scheduled captures. read_faults returns the faults that have struck it."""
+
+    def __init__(
+        self,
+        schedule: CaptureSchedule,
+        satellite: int,
+        render_tiles: Callable[[IntArray], ByteArray],
+        read_faults: Callable[[], Iterable[Fault]],
+    ) -> None:
+        counts = schedule.label_counts
+        stops = counts.T.cumsum()[satellite :: len(counts)]
+        tile_ids = expand_ranges(stops - counts[satellite], counts[satellite])
+        order = schedule.times_s[tile_ids].argsort(kind="stable")
+        self._tile_ids, self._times_s = tile_ids[order], schedule.times_s[tile_ids[order]]
+        self._class_keys = np.arange(counts.shape[1]) * (len(order) + 1)
+        self._keys = self._class_keys.repeat(counts[satellite]) + order.argsort()
+        """By ascending id, a tile's class key plus its number. They ascend too."""
+        self._id_offsets = stops - counts[satellite].cumsum()
+        self._satellite, self._max_range_count = satellite, RANGES_PER_CLASS * counts.shape[1]
+        self._render_tiles, self._read_faults = render_tiles, read_faults
+
+    def count_due_captures(self, time_s: float) -> int:
+        return int(self._times_s.searchsorted(time_s, "right"))
+
+    def list_tiles(self, first_number: int, stop_number: int | None = None) -> Ranges:
+        """Return the ids of the captures [first_number, stop_number)."""
+        numbers = np.array([first_number, len(self._keys) if stop_number is None else stop_number])
+        bounds = self._keys.searchsorted(self._class_keys[:, None] + numbers)
+        return merge_ranges(map(tuple, (bounds + self._id_offsets[:, None]).tolist()))
+
+    def list_newest_tiles(self, first_number: int, held: Ranges, count: int) -> Ranges:
+        """Return the last count captures in held, among those from first_number on."""
+        tile_ids = self._tile_ids[first_number:]
+        return list_id_runs(np.sort(tile_ids[contains_tiles(held, tile_ids)][::-1][:count]))
+
+    def _find_missed(self, numbers: slice, time_s: float) -> BoolArray:
+        """Return the captures that fell into an outage, or that were on a disk that is replaced."""
+        times_s = self._times_s[numbers]
+        is_missed = np.zeros(len(times_s), bool)
+        for fault in self._read_faults():
+            if fault.time_s <= time_s and fault.kind in BLINDING_FAULT_KINDS:
+                start_s = fault.time_s - fault.duration_s * (fault.kind in OLD_COPY_FAULT_KINDS)
+                start_s = -np.inf if fault.kind in ("wipe_disk", "wipe_live_disk") else start_s
+                end_s = fault.time_s if fault.kind == "wipe_live_disk" else fault.end_s
+                is_missed |= (start_s <= times_s) & (times_s < end_s)
+        return is_missed
+
+    def store_tiles(
+        self, first_number: int, epoch: int, time_s: float, capacity: float
+    ) -> Effects[bool]:
+        """Store the captures from first_number up to time_s, and return whether the disk did.
+
+        The earliest ones fill the store up to capacity tiles. A repetition stores nothing twice.
+        """
+        numbers = slice(first_number, self.count_due_captures(time_s))
+        held = yield GetHeldRanges()
+        tile_ids = self._tile_ids[numbers]
+        tile_ids = tile_ids[~self._find_missed(numbers, time_s) & ~contains_tiles(held, tile_ids)]
+        free_count = max(min(capacity - count_tiles(held), len(tile_ids)), 0)
+        if not (ranges := list_id_runs(np.sort(tile_ids[: int(free_count)]))):
+            return True
+        for first, stop in ranges:
+            records = self._render_tiles(np.arange(first, stop))
+            if not (yield StageTiles(epoch, first, records, time_s, capacity)):
+                break
+        yield SyncTiles(time_s, None)
+        return count_tiles(intersect_ranges(ranges, (yield GetHeldRanges()))) == int(free_count)
+
+    def build_report(
+        self, first_number: int, stop_number: int, held: Ranges, time_s: float
+    ) -> CaptureReport | None:
+        """Report the captures in [first_number, stop_number), or as many of the first as fit."""
+        if stop_number <= first_number:
+            return None
+        tiles = intersect_ranges(self.list_tiles(first_number, stop_number), held)
+        if len(tiles) > self._max_range_count:
+            return self.build_report(first_number, (first_number + stop_number) // 2, held, time_s)
+        numbers = slice(first_number, stop_number)
+        is_absent = ~contains_tiles(tiles, self._tile_ids[numbers])
+        is_missed = self._find_missed(numbers, time_s)
+        for fault in self._read_faults():
+            if fault.kind in DAMAGING_FAULT_KINDS and fault.time_s <= time_s:
+                is_missed |= self._times_s[numbers] < fault.time_s  # if it has damaged the tile
+        missed_count = int((is_missed & is_absent).sum())
+        return CaptureReport(self._satellite, stop_number, tiles, missed_count)

@@ -1,0 +1,1 @@
+"""Decides how a host starts or resumes a run."""

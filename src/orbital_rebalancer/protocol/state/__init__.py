@@ -1,0 +1,1 @@
+"""The committed state: owners, open transfers and retained copies."""

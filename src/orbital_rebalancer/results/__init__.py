@@ -1,0 +1,1 @@
+"""Reads a run's log into its summary, tables, status and verdict."""

@@ -1,0 +1,1 @@
+"""Applies the scheduled faults to real processes and directories."""

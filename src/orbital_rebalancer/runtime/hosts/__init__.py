@@ -1,0 +1,1 @@
+"""The launchers: their addresses, messages, health and election."""

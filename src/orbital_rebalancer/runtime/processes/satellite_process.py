@@ -1,0 +1,213 @@
+"""A satellite's process: its sockets, store and event loop."""
+
+import fcntl
+import os
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from orbital_rebalancer.base.scratch import trim_heap
+from orbital_rebalancer.protocol.messages import (
+    SATELLITE_PROCESS_DECODER,
+    CallMessage,
+    Message,
+    Notification,
+    PlanMessage,
+    StepHint,
+    Tag,
+    Tick,
+    Timeout,
+)
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.runtime.files.contact_file import read_contact_row
+from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.hosts.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
+from orbital_rebalancer.runtime.hosts.host import Host
+from orbital_rebalancer.runtime.processes.activity import set_parity
+from orbital_rebalancer.runtime.processes.children import Main, enter_batch_scheduling
+from orbital_rebalancer.runtime.processes.satellite_node import SatelliteNode
+from orbital_rebalancer.runtime.processes.satellite_progress import SatelliteProgress
+from orbital_rebalancer.runtime.processes.shared_arrays import share_array
+from orbital_rebalancer.runtime.processes.training_queue import TrainingQueue
+from orbital_rebalancer.training.round import ClientResult, compute_update
+from orbital_rebalancer.transport.connection import Connection, serve_connections
+from orbital_rebalancer.transport.links import OutboundLinks
+from orbital_rebalancer.transport.poller import EpollPoller
+
+TRAINING_LOCK_FILE = "training.lock"
+CONNECT_WAIT_S = 0.05
+"""How long training waits for new connections, which it would otherwise block."""
+SEND_WAIT_S = 0.5
+"""The same for the pieces of a large model that are still to be forwarded."""
+
+_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
+_FAULT_DECODER = msgspec.msgpack.Decoder(ArmedFaults)
+
+
+class SatelliteProcess(SatelliteNode):
+    """The Environment of a real satellite."""
+
+    def __init__(self, host: Host, satellite: int, control: socket.socket, is_fresh: bool) -> None:
+        job, topology = host.job, host.topology
+        super().__init__(host, satellite, HistoryWriter(host.history_path))
+        self._control = control
+        self._progress = SatelliteProgress(host.counters, satellite)
+        self.build_leader_config = lambda: job.role_config
+        self._trims_heap, self._needs_trim = host.conserves_memory, False
+        self._queue = host.training_queue
+        if self._queue is not None:
+            self._queue.remove_entry(satellite)
+        contacts = os.open(host.directory.contacts, os.O_RDONLY)
+        self._read_contact = partial(read_contact_row, contacts)
+        self._start_machine(self._read_contact, is_fresh)
+        # A hint would fill the socket of a standby that a scheduled fault has paused.
+        self._executor.has_idle_time = not job.has_faults
+        self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
+        self._links = OutboundLinks(
+            self._poller,
+            topology.routes,
+            self._executor.handle_link_failure,
+            host.get_exclusion_count,
+        )
+        self.send_frame = self._links.queue_frame
+        self._armed_tag = Tag(0, 0, 0)
+
+    def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
+        host = self._host
+        if host.workers is not None:
+            compute = partial(host.workers.compute_update, self._compute_update_locally)
+            config = replace(config, compute_update=compute)
+        if self._queue is not None:
+            config = replace(config, share_array=partial(share_array, host.shared_array_directory))
+        return config
+
+    def serve_events(self) -> None:
+        """Process events until the process is killed."""
+        poller, topology = self._poller, self._host.topology
+        poller.add_reader(self._control.fileno(), self._read_control)
+        for listener in topology.listeners[self._satellite]:
+            serve_connections(poller, listener, self._read_frame)
+        while True:
+            poller.dispatch_events(None)
+            if self._executor.machine.needs_training:
+                self._run_training()
+            if self._executor.has_idle_task and not self._links.has_unsent_bytes():
+                self._executor.run_idle_task()
+            if self._needs_trim and not self._is_plan_in_progress():
+                self._needs_trim = False
+                self._trim_heap()
+
+    def _trim_heap(self) -> None:
+        """A leader or standby keeps its free memory, since the whole job waits for its step."""
+        if self._trims_heap and not self._executor.machine.has_replica:
+            trim_heap()
+
+    def _is_plan_in_progress(self) -> bool:
+        return self._executor.machine.is_executing or self._links.has_unsent_bytes()
+
+    def _run_training(self) -> None:
+        self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
+        if self._host.workers is None:
+            os.sched_yield()  # relays go first, and training starts a new time slice
+        elif self._queue is None:
+            self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
+        with self._progress.track_training():
+            if self._queue is None:
+                self._executor.train()
+            else:
+                self._train_in_order(self._queue)
+        self._flush_buffers()
+        self._trim_heap()
+
+    def _train_in_order(self, queue: TrainingQueue) -> None:
+        """Go on relaying until the updates that must leave earlier have reached the workers."""
+        machine = self._executor.machine
+        with queue.hold_entry(self._satellite, machine.report_start_s):
+            while machine.needs_training and (delay_s := queue.poll_delay_s(self._satellite)):
+                self._trim_heap()
+                self._dispatch_while(lambda: machine.needs_training, delay_s)
+            self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
+            self._executor.train()
+
+    def _compute_update_locally(self, *arguments: Any) -> ClientResult:
+        """After a worker's failure. The lock bounds the host's memory if all requests fail."""
+        with (self._host.directory.root / TRAINING_LOCK_FILE).open("w") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)
+            result = compute_update(*arguments)
+            trim_heap()
+        return result
+
+    def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while condition() and (now_s := time.monotonic()) < deadline_s:
+            self._poller.dispatch_events(deadline_s - now_s)
+
+    def send_notification(self, notification: Notification) -> None:
+        self._history.flush()  # the notification may end the attempt, and then this process
+        self._control.send(encode(notification))
+
+    def _read_control(self) -> None:
+        message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
+        if not isinstance(message, Probe):
+            self._process_event(message)
+        elif message.action == "sync_disk":
+            self._store.test_disk()
+        elif message.action == "verify_store":
+            self.verify_store()
+
+    def _read_frame(self, connection: Connection, frame: bytearray) -> None:
+        message = SATELLITE_PROCESS_DECODER.decode(frame)
+        if isinstance(message, StepHint):
+            self._executor.add_hint(message)
+            return
+        if isinstance(message, PlanMessage) and message.tag > self._executor.machine.tag:
+            self._links.close_idle()
+        self._process_event(message)
+
+    def _load_faults(self) -> None:
+        """Read the faults that the launcher has armed for its latest attempt."""
+        host = self._host
+        armed = _FAULT_DECODER.decode(host.armed_faults_path.read_bytes())
+        if armed.tag != self._armed_tag:  # A gate remembers the streams that it has cut.
+            self._gate = host.job.build_gate(armed.faults, self._satellite, self._read_contact)
+            self._armed_tag = armed.tag
+
+    def _process_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
+        is_call = isinstance(event, CallMessage)
+        if (is_call or event.tag > self._armed_tag) and self._host.job.has_faults:
+            self._load_faults()
+        if event.tag < self._armed_tag and not is_call:
+            return  # it waited in the socket while this satellite was down
+        machine = self._executor.machine
+        is_new_plan = isinstance(event, PlanMessage) and event.tag > machine.tag
+        previous_tag, was_executing = machine.tag, machine.is_executing
+        had_replica = machine.has_replica
+        self._executor.handle_event(event)
+        self._flush_buffers()
+        if had_replica and not machine.has_replica:  # In a long job, many have been standbys.
+            trim_heap()
+        is_new_plan |= is_call and machine.tag > previous_tag  # a leader's own plan
+        if (is_new_plan or was_executing) and not machine.is_executing:
+            self._progress.add_completed_plan()
+        self._needs_trim = self._trims_heap and (self._needs_trim or not is_call)
+
+    def _flush_buffers(self) -> None:
+        self._history.flush()
+        self._links.flush()
+
+
+def prepare_satellite(host: Host, satellite: int, is_fresh: bool, control: socket.socket) -> Main:
+    """Return the main function of a satellite's process. is_fresh means just provisioned."""
+    process = SatelliteProcess(host, satellite, control, is_fresh)
+
+    def run_satellite(_: socket.socket) -> None:
+        enter_batch_scheduling()
+        process.serve_events()
+
+    return run_satellite

@@ -1,0 +1,1 @@
+"""Copies the log, tensors, inputs and histories between hosts."""

@@ -1,0 +1,1 @@
+"""The bytes of broadcasts, updates and checkpoints."""

@@ -1,0 +1,1 @@
+"""The built-in models, and the loading and export of any model."""

@@ -1,0 +1,11 @@
+from support.launcher_fixtures import (  # noqa: F401
+    etcd_access,
+    etcd_settings,
+    host_addresses,
+    orbit_reference,
+    reference,
+    resume_host,
+    start_host,
+    start_launcher,
+    start_run,
+)

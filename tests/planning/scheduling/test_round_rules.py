@@ -1,0 +1,86 @@
+"""The cost of a round's shape, and the rules that depend on energy."""
+
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+from support.scheduling_worlds import build_planner, build_table_world, connect_pairs
+
+from orbital_rebalancer.planning.forecast.snapshots import build_initial_snapshot
+from orbital_rebalancer.planning.scheduling import round_shape
+from orbital_rebalancer.planning.scheduling.epoch import (
+    RoundModel,
+    TransferReservation,
+    _wastes_energy,
+    draft_round,
+)
+from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.planning.search.actions import Action
+
+
+def compute_cost(duration_s, sample_count, predicted_rounds):
+    candidate = SimpleNamespace(
+        sample_totals=np.array([sample_count]),
+        duration_s=duration_s,
+        predicted_rounds=predicted_rounds,
+        blocked_share=0,
+    )
+    return round_shape.compute_cost(candidate)
+
+
+def test_fewer_rounds_are_worth_a_little_time():
+    assert compute_cost(20.4, 200, 50) < compute_cost(10, 100, 100) < compute_cost(22, 200, 50)
+
+
+def test_round_of_a_few_samples_loses_although_it_is_predicted_faster():
+    assert compute_cost(15, 60, 300) < compute_cost(1, 4, 1000)
+
+
+def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():
+    contacts = connect_pairs([(8, 0), *((index, index + 1) for index in range(7))], rate_bps=1e8)
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    scenario, world = build_table_world(8, contacts, overrides | {"training.tiles_per_s": 0.1})
+    label_counts = 1000 * np.array([[1, 0]] + [[0, 1]] * 7)
+    planner = build_planner(scenario, world, label_counts)
+    snapshot, budget = planner.build_initial_snapshot(), planner.budget
+    _, predictor, demand = planner.strategy.get_option(Action())
+    draft = draft_round(
+        RoundModel(scenario, world, predictor, budget), snapshot, demand, 0.0, TransferReservation()
+    )
+    reserves_wh = np.add(*budget.get_relay_reserves(0.0))
+    drained = msgspec.structs.replace(snapshot, levels_wh=reserves_wh + 10 * (np.arange(8) == 0))
+    draft.forest.deadline_s = 1
+    small = draft._replace(sample_totals=np.array([1, 0, 0, 0, 0, 0, 0, 1]))
+    assert _wastes_energy(world, budget, drained, small)
+    assert not _wastes_energy(world, budget, snapshot, small)
+    assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 99)))
+
+
+@pytest.mark.parametrize(("charged_counts", "expected"), [([1000, 1000], [0]), ([1000, 0], None)])
+def test_charged_satellite_trains_alone_if_it_has_the_classes_of_the_drained(
+    charged_counts, expected
+):
+    contacts = connect_pairs([(8, 0), *((0, index) for index in range(1, 8))], rate_bps=3e8)
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    overrides |= {"training.tiles_per_s": 0.1, "training.samples_per_round": 1}
+    overrides |= {"energy.allowance_wh_per_orbit": 17, "energy.eclipse_factor": 1}
+    scenario, world = build_table_world(8, contacts, overrides)
+    planner = build_planner(scenario, world, np.array([charged_counts] + [[1000, 1000]] * 7))
+    snapshot, budget = planner.build_initial_snapshot(), planner.budget
+    _, predictor, demand = planner.strategy.get_option(Action())
+    spare_wh = np.where(np.arange(8) == 0, 10, 2.5 * budget.sample_wh)
+    levels_wh = np.add(*budget.get_relay_reserves(0.0)) + spare_wh
+    snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
+    draft = draft_round(
+        RoundModel(scenario, world, predictor, budget), snapshot, demand, 0.0, TransferReservation()
+    )
+    assert (draft and draft.training["satellite"].tolist()) == expected
+
+
+def test_standbys_are_not_reached_through_drained_relays():
+    contacts = connect_pairs([(index, (index + 1) % 12) for index in range(12)])
+    _, world = build_table_world(12, contacts)
+    snapshot = build_initial_snapshot(world, np.full((12, 2), 100))
+    snapshot = msgspec.structs.replace(snapshot, leader=0)
+    assert choose_standbys(world, snapshot, 0.0, np.arange(12) != 1) == (11, 10)

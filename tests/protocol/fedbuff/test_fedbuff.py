@@ -1,0 +1,223 @@
+"""FedBuff's sessions, buffer and steps on the production state machines."""
+
+import msgspec
+import numpy as np
+import pytest
+from support.fedbuff_jobs import (
+    VARIANTS,
+    build_job,
+    list_discard_reasons,
+    list_outcomes,
+    run_cluster,
+    run_reference,
+)
+from support.orbit_jobs import (
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    wrap_function,
+)
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.planning.fedbuff import planner
+from orbital_rebalancer.planning.fedbuff.sessions import SessionScheduler
+from orbital_rebalancer.protocol.fedbuff import server
+from orbital_rebalancer.protocol.state import committed_state
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.tensor_files import convert_tensors_to_update, decode_tensors
+from orbital_rebalancer.simulation.fedbuff_simulator import (
+    COMMON_OVERRIDES,
+    FEDBUFF_OVERRIDES,
+    FEDBUFF_SEEDS,
+)
+from orbital_rebalancer.simulation.jobs import build_custom_job
+from orbital_rebalancer.simulation.results import run_seed
+from orbital_rebalancer.training.components import get_components
+
+
+def list_versions(cluster):
+    commits = list_records(cluster, Commit)
+    return [(commit.time_s, commit.model.files) for commit in commits if commit.model]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("name", VARIANTS)
+def test_job_takes_steps_and_passes_the_check(name):
+    cluster = run_reference(name)
+    assert get_violation_codes(cluster) == set()
+    assert list_versions(cluster)
+
+
+@pytest.mark.simulated
+def test_updates_with_moved_or_buffered_tiles_are_discarded():
+    assert "owner" in list_discard_reasons(run_reference("moves"))
+    assert "buffer" in list_discard_reasons(run_reference("uneven"))
+
+
+@pytest.mark.simulated
+def test_step_is_the_mean_of_the_changes_weighted_by_staleness():
+    cluster, job = run_reference("exact"), build_job("exact")
+    *_, previous, commit = (item for item in list_records(cluster, Commit) if item.model)
+    files = cluster.tensors.archive
+    before, after = (decode_tensors(files[item.model.files.state]) for item in (previous, commit))
+    total = convert_tensors_to_update(decode_tensors(files[commit.model.files.update]))
+    codec = get_components(job.trainer.model.layout, job.planner.costs.recipe).update_codec
+    stalenesses = [row[2] for row in commit.exchange.applied]
+    assert len(stalenesses) == 3 and max(stalenesses) > 0
+    changes = [codec.decode(term)[0].change for term in total.terms]
+    expected = 0.7 / 3 * sum(map(np.divide, changes, np.add(stalenesses, 1)))
+    np.testing.assert_allclose(after["parameters"] - before["parameters"], expected, atol=1e-6)
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("name", ["moves", "slow_uplink"])
+def test_restarts_keep_the_buffer_and_the_unfinished_uplinks(name):
+    cluster = run_cluster(name, has_restarts=True)
+    assert list_versions(cluster) == list_versions(run_reference(name))
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+def test_crash_during_a_training_loses_its_update():
+    plans = list_records(run_reference("few_tiles"), Plan)
+    epoch, satellite, start_s, end_s = next(
+        (plan.epoch, *row) for plan in plans for row in plan.schedule.training.tolist()
+    )
+
+    def has_arrived(cluster):
+        arrivals = (item for outcome in list_outcomes(cluster) for item in outcome.arrivals)
+        return (satellite, epoch) in {item.key for item in arrivals}
+
+    cluster = run_cluster("few_tiles", [build_fault("crash", (satellite,), end_s - 2, end_s - 1)])
+    assert start_s < end_s - 2 and has_arrived(run_reference("few_tiles"))
+    assert not has_arrived(cluster)
+    assert get_violation_codes(cluster) == set()
+
+
+def list_step_sizes(cluster):
+    return [len(outcome.applied) for outcome in list_outcomes(cluster) if outcome.applied]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize(("kind", "end_s"), [("wipe_disk", 0), ("crash", 1e6)])
+def test_step_does_not_wait_for_a_satellite_that_cannot_send_an_update(kind, end_s):
+    cluster = run_cluster("no_archive", [build_fault(kind, (3,), 0, end_s)])
+    assert set(list_step_sizes(run_reference("no_archive"))) == {6}
+    assert set(list_step_sizes(cluster)) == {5}
+    assert get_violation_codes(cluster) == set()
+    *_, commit = (item for item in list_records(cluster, Commit) if item.model)
+    tensors = decode_tensors(cluster.tensors.archive[commit.model.files.update])
+    expected_weights = [row[3] / 6 for row in commit.exchange.applied]
+    assert convert_tensors_to_update(tensors).weights / 5 == pytest.approx(expected_weights)
+
+
+@pytest.mark.simulated
+def test_step_does_not_wait_for_satellites_that_pass_no_station(tmp_path):
+    settings = {"training.algorithm": "fedbuff", "training.aggregator": "ground"}
+    settings |= {"training.buffer_size": 3, "training.samples_per_round": 40}
+    job = build_mesh_job(tmp_path, **settings, **{"planner.policy": "none"})
+    cluster = build_cluster(job, planner=job.planner)
+    cluster.run_until_epoch(6)
+    assert set(list_step_sizes(cluster)) == {2}
+    assert get_violation_codes(cluster) == set()
+
+
+def apply_update_twice(patch):
+    @wrap_function(patch, committed_state, "advance_exchange")
+    def advance_exchange(original, state, epoch, version, schedule, outcome, reported):
+        outcome = msgspec.structs.replace(outcome, applied=outcome.applied[1:])
+        return original(state, epoch, version, schedule, outcome, reported)
+
+    @wrap_function(patch, server.FedBuffServer, "complete_commit")
+    def complete_commit(original, self, *arguments):
+        messages = self._messages
+        commit = yield from original(self, *arguments)
+        for item in commit.exchange.arrivals:
+            updates[item.key] = next(m.last_piece for m in messages if m.source == item.satellite)
+        self._updates |= updates
+        return commit
+
+    updates = {}
+
+
+def count_tile_twice(patch):
+    patch.setattr(server, "shares_tiles", lambda *_: False)
+
+
+def accept_former_owner(patch):
+    patch.setattr(server, "owns_tiles", lambda *_: True)
+
+
+def request_update_during_training(patch):
+    patch.setattr(SessionScheduler, "_get_due_s", lambda _, satellite, start_s, *__: start_s + 1)
+
+
+def ignore_staleness(patch):
+    patch.setattr(server, "compute_staleness_weight", lambda *_: 1.0)
+
+
+def discard_valid_update(patch):
+    patch.setattr(server, "shares_tiles", lambda update, _: update.epoch == 1)
+
+
+def omit_decoding_time(patch):
+    @wrap_function(patch, SessionScheduler, "build_schedule")
+    def build_schedule(original, scheduler):
+        scheduler._ground_s /= 2
+        return original(scheduler)
+
+
+def step_before_buffer_is_full(patch):
+    patch.setattr(planner, "choose_step_size", lambda buffer_size, *_: buffer_size - 1)
+
+
+def reverse_arrivals(patch):
+    @wrap_function(patch, server.FedBuffServer, "add_report")
+    def add_report(original, self, message):
+        original(self, msgspec.structs.replace(message, time_s=-message.time_s))
+
+
+SEEDED_BUGS = {
+    step_before_buffer_is_full: ("plain", "wrong-buffer"),
+    reverse_arrivals: ("plain", "wrong-buffer"),
+    apply_update_twice: ("plain", "duplicate-contributor"),
+    count_tile_twice: ("uneven", "tile-trained-twice"),
+    accept_former_owner: ("moves", "trained-unowned-tile"),
+    request_update_during_training: ("plain", "causality"),
+    ignore_staleness: ("plain", "wrong-staleness"),
+    discard_valid_update: ("plain", "wrong-buffer"),
+    omit_decoding_time: ("plain", "uncharged-ground-time"),
+}
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("insert_bug", SEEDED_BUGS, ids=lambda function: function.__name__)
+def test_checker_finds_seeded_bug(monkeypatch, insert_bug):
+    name, expected_code = SEEDED_BUGS[insert_bug]
+    insert_bug(monkeypatch)
+    assert expected_code in get_violation_codes(run_cluster(name))
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("seed", FEDBUFF_SEEDS[: len(FEDBUFF_OVERRIDES) : 2])
+def test_simulated_faults_break_no_promise(seed):
+    result = run_seed(seed)
+    assert not result.error and not result.check.violations
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("training.aggregator", "orbit"),
+        ("training.whitening", True),
+        ("training.grow_kernels", True),
+        ("training.buffer_size", 7),
+        ("planner.policy", "full-first"),
+        ("planner.policy", "downlink"),
+    ],
+)
+def test_unsupported_setting_is_refused(key, value):
+    with pytest.raises(InputError, match=key):
+        build_custom_job(COMMON_OVERRIDES | {key: value})

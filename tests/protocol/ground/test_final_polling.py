@@ -1,0 +1,171 @@
+"""After the target, the ground polls until the horizon or cluster.restoration_timeout_s."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+from support.final_polling import HORIZON_S, assert_all_tiles_are_held, run_to_target
+from support.orbit_jobs import (
+    build_fault,
+    list_records,
+    wrap_function,
+    write_contacts,
+)
+
+import orbital_rebalancer
+from orbital_rebalancer.protocol.messages import NodeReport
+from orbital_rebalancer.protocol.satellite.sum_relay import truncate_reports
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.simulation.driver import InProcessCluster
+
+SETTINGS = {
+    "seed": 13,
+    "data.tiles_per_satellite": 500,
+    "data.tile_bytes": 27e6,
+    "ground.uplink_rate_bps": 1e8,
+    "training.tiles_per_s": 20,
+    "training.max_samples_per_round": 32,
+    "training.horizon_s": 3000,
+    "planner.pilot": False,
+    "faults.satellite_outage_share": 0.05,
+    "faults.burst_s": 30,
+}
+EMPTY_REPORT = NodeReport(
+    satellite=0,
+    previous_epoch=0,
+    previous_base_hash=b"",
+    refusals=[],
+    sample_count=0,
+    class_mask=b"",
+    checksum=0,
+    receipts=[],
+    lost=[],
+)
+
+
+@pytest.mark.simulated
+def test_satellite_that_returns_long_after_the_target_is_restored(tmp_path):
+    cluster = run_to_target(tmp_path, [build_fault("wipe_disk", (1,), 5, 1500)])
+    assert_all_tiles_are_held(cluster)
+    assert cluster.leader.committed.time_s < 3000
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_polling_outlasts_a_surplus_epoch_in_orbit(tmp_path, has_archive):
+    settings = {"training.aggregator": "orbit", "training.tiles_per_s": 0.02}
+    settings |= {"ground.archive": has_archive, "energy.allowance_wh_per_orbit": 4000}
+    if has_archive:
+        faults = [build_fault("wipe_disk", (1,), 2200, 2200)]
+        assert_all_tiles_are_held(run_to_target(tmp_path, faults, **settings))
+    else:
+        settings["planner.policy"] = "orbital_rebalancer.simulation.jobs:ShuttlePolicy"
+        cluster = run_to_target(tmp_path, [], **settings)
+        assert any(plan.schedule.is_restoration for plan in list_records(cluster, Plan))
+        assert not cluster.leader.committed.silent.any()
+
+
+@pytest.mark.simulated
+def test_polling_of_a_satellite_that_never_returns_backs_off_until_the_horizon(tmp_path):
+    cluster = run_to_target(tmp_path, [build_fault("crash", (1,), 5, 10 * HORIZON_S)])
+    assert cluster.leader.committed.time_s == pytest.approx(HORIZON_S)
+    assert cluster.leader.committed.epoch < 50
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_job_whose_faults_damage_no_disk_ends_at_its_target(tmp_path, has_archive):
+    settings = {"faults.random_kinds": ["crash", "partition"], "ground.archive": has_archive}
+    settings["planner.policy"] = "orbital_rebalancer.simulation.jobs:ShuttlePolicy"
+    cluster = run_to_target(tmp_path, [build_fault("crash", (1,), 12, 10 * HORIZON_S)], **settings)
+    assert cluster.leader.committed.silent[1]
+    assert not any(plan.schedule.is_restoration for plan in list_records(cluster, Plan))
+
+
+@pytest.mark.simulated
+def test_later_crashes_of_satellites_without_a_second_copy_are_not_awaited(tmp_path):
+    """sat3 owns the only tiles with a second copy. The others take turns to be down."""
+    settings = {"planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy"}
+    settings["ground.archive"] = False
+    plans = list_records(run_to_target(tmp_path, [], **settings), Plan)
+    time_s = next(plan.schedule for plan in plans if len(plan.shipments)).deadline_s
+    faults = [build_fault("partition", (3,), time_s, 200)]
+    faults += [
+        build_fault("crash", (index % 2,), 100 + 300 * index, 600 + 300 * index)
+        for index in range(20)
+    ]
+    committed = run_to_target(tmp_path, faults, **settings).leader.committed
+    assert 200 < committed.time_s < 400
+
+
+@pytest.mark.simulated
+def test_polling_goes_on_beside_a_restoration_that_spans_epochs(tmp_path):
+    """The source of that open transfer is a station."""
+    settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,5e6"]) | {"data.tile_bytes": 2e8}
+    settings |= {"data.tiles_per_satellite": 10, "training.samples_per_round": 4}
+    cluster = run_to_target(tmp_path, [build_fault("wipe_disk", (1,), 5, 5)], **settings)
+    assert_all_tiles_are_held(cluster)
+
+
+@pytest.mark.simulated
+def test_polling_ends_at_the_restoration_timeout(tmp_path):
+    faults, clock_s = [build_fault("crash", (1,), 5, 10 * HORIZON_S)], itertools.count(0.0, 50.0)
+    cluster = run_to_target(tmp_path, faults, lambda: next(clock_s))
+    assert cluster.leader.committed.time_s < 300
+
+
+@pytest.mark.simulated
+def test_job_without_an_archive_awaits_a_receiver_that_may_hold_missing_tiles(tmp_path):
+    """sat1's three tiles have reached sat3, but the receipt has not left."""
+    settings = {"planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy"}
+    settings["ground.archive"] = False
+    plans = list_records(run_to_target(tmp_path, [], **settings), Plan)
+    hops = next(plan.schedule for plan in plans if len(plan.shipments)).select_tile_hops()
+    time_s = hops["end_s"].max() + 0.01
+    faults = [
+        build_fault("partition", (3,), time_s, 1500),
+        build_fault("wipe_disk", (1,), time_s, time_s),
+    ]
+    counts = run_to_target(tmp_path, faults, **settings).leader.committed.ownership.counts
+    assert counts.sum(axis=2).tolist() == [[40, 0, 40, 43], [0, 37, 0, 0]]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize(
+    ("faults", "max_time_s"),
+    [([], 600), ([build_fault("pause", (0,), 5, HORIZON_S)], 0.6 * HORIZON_S)],
+)
+def test_absent_host_leaves_mission_time_for_resume(tmp_path, monkeypatch, faults, max_time_s):
+    @wrap_function(monkeypatch, InProcessCluster, "_begin_attempt")
+    def stop_satellite(original, self, effect):
+        conditions = original(self, effect)
+        self._executor.down_satellites.add(1)
+        return conditions
+
+    committed = run_to_target(tmp_path, faults).leader.committed
+    assert committed.silent[1]
+    assert max_time_s / 2 < committed.time_s < max_time_s
+
+
+@pytest.mark.processes
+def test_job_with_short_outages_ends_soon_after_its_target(tmp_path):
+    """After the last disk fault, a satellite's outage does not make the job await it again."""
+    (path := tmp_path / "faults.csv").write_text(
+        "time_s,kind,target,duration_s\n3,corrupt_disk,sat5,0"
+    )
+    scenario = orbital_rebalancer.load_scenario(None, SETTINGS | {"faults.schedule": str(path)})
+    result = orbital_rebalancer.run(scenario, tmp_path / "run", engine="in-process")
+    assert result.reached_target
+    assert result.summary["restoration_s"] < 1500
+    assert not any(result.summary["missing_tile_counts"].values())
+
+
+@pytest.mark.parametrize("field_name", ["lost", "reclaimed", "unlisted_copies"])
+def test_truncated_ranges_mark_the_report_incomplete(field_name):
+    """A truncated report is incomplete, so a job that has reached its target awaits the rest."""
+    ranges = [(first, first + 1) for first in range(0, 2000, 2)]
+    report = replace(EMPTY_REPORT, **{field_name: ranges})
+    (truncated,) = truncate_reports([report], 1000)
+    assert 0 < len(getattr(truncated, field_name)) < len(ranges)
+    assert truncated.has_more_losses
+    assert not truncate_reports([report], 10**6)[0].has_more_losses

@@ -1,0 +1,84 @@
+"""The ground as an owner of tiles, under restarts and faults."""
+
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.protocol.messages import TileChunk
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.simulation.ground_simulator import GROUND_OVERRIDES, build_ground_job
+
+pytestmark = pytest.mark.simulated
+
+EPOCH_COUNT = 24
+LONG_TILE_INDEX = len(GROUND_OVERRIDES) - 1
+
+
+def run_job(job, restart_epochs=()):
+    cluster = InProcessCluster(job)
+    for epoch in restart_epochs:
+        cluster.run_until_epoch(epoch)
+        cluster.restart_job()
+    cluster.run_until_epoch(EPOCH_COUNT)
+    assert cluster.check_history().violations == []
+    return cluster
+
+
+def get_outcome(cluster):
+    committed = cluster.leader.committed
+    parameters = cluster.leader.server.state["parameters"].tobytes()
+    return committed.time_s, committed.round_count, committed.ground_tile_files, parameters
+
+
+@pytest.mark.parametrize("index", [0, 1, LONG_TILE_INDEX], ids=["shampoo", "scaffold", "long"])
+def test_restarts_change_neither_the_tiles_nor_the_model(index):
+    """scaffold has a client state, and a long tile is partial at most commits."""
+    reference = run_job(job := build_ground_job(index))
+    assert reference.leader.committed.round_count > 0
+    assert get_outcome(run_job(job, range(1, EPOCH_COUNT, 2))) == get_outcome(reference)
+
+
+def test_satellites_give_up_the_tiles_that_the_ground_takes_over():
+    ownership = run_job(job := build_ground_job(0)).leader.committed.ownership
+    assert ownership.ground_counts.all()
+    total_counts = ownership.ground_counts + ownership.counts[0].sum(0)
+    assert total_counts.tolist() == job.initial_counts.sum(0).tolist()
+
+
+def test_tile_that_fails_its_checksum_is_not_handed_off():
+    cluster, damaged = InProcessCluster(build_ground_job(0)), []
+
+    def damage_first_chunk(endpoint, message):
+        is_downlink = endpoint >= cluster.job.world.satellite_count
+        has_data = isinstance(message, TileChunk) and len(message.fragments.data)
+        if damaged or not (is_downlink and has_data):
+            return message
+        damaged.append(message)
+        fragments = msgspec.structs.replace(message.fragments, data=~message.fragments.data)
+        return msgspec.structs.replace(message, fragments=fragments)
+
+    cluster.rewrite_message = damage_first_chunk
+    cluster.run_until_epoch(EPOCH_COUNT)
+    assert damaged
+    assert any(getattr(record, "rewinds", ()) for record in cluster.read_records())
+    assert cluster.check_history().violations == []
+
+
+def test_lost_tile_file_stops_the_job_and_fails_the_check():
+    cluster = run_job(build_ground_job(0))
+    name = cluster.leader.committed.ground_tile_files[0]
+    del cluster.tensors.files[name], cluster.tensors.archive[name]
+    assert "tensor-file-lost" in {item.code for item in cluster.check_history().violations}
+    with pytest.raises(InputError, match=f"tensors/{name} is missing or damaged"):
+        cluster.restart_job()
+        cluster.run_until_epoch(EPOCH_COUNT + 1)
+
+
+def test_check_rejects_ground_tiles_without_the_rate():
+    cluster = run_job(job := build_ground_job(0))
+    ground = msgspec.structs.replace(job.scenario.ground, tiles_per_s=None)
+    cluster.job = replace(job, scenario=msgspec.structs.replace(job.scenario, ground=ground))
+    codes = {violation.code for violation in cluster.check_history().violations}
+    assert codes >= {"unplanned-handoff", "uncharged-ground-time"}

@@ -1,0 +1,172 @@
+"""When lost tiles are restored in a job that a satellite leads, and from where."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from support.final_polling import assert_all_tiles_are_held, run_to_target
+from support.orbit_jobs import (
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    wrap_function,
+    write_contacts,
+)
+from support.orbit_scripts import extend_job, list_holders, list_station_rows, run_planned_job
+
+from orbital_rebalancer.base.ranges import clip_ranges
+from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
+from orbital_rebalancer.protocol.state.retention import list_intervals
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan
+from orbital_rebalancer.records.store import get_segment_name, list_segments
+from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
+
+pytestmark = pytest.mark.simulated
+
+SETTINGS = {"training.aggregator": "orbit", "data.tile_bytes": 2e8}
+FAULTS = [build_fault("wipe_disk", (1,), 5, 5)]
+
+
+def list_restoration_epochs(cluster):
+    commits = {commit.epoch: commit for commit in list_records(cluster, Commit)}
+    plans = (plan for plan in list_records(cluster, Plan) if plan.schedule.is_restoration)
+    return [(plan, commits[plan.epoch]) for plan in plans]
+
+
+def test_first_epoch_after_a_confirmed_stop_is_not_refused(tmp_path):
+    cluster = run_to_target(tmp_path, FAULTS, **SETTINGS)
+    assert_all_tiles_are_held(cluster)
+    epochs = list_restoration_epochs(cluster)
+    assert all(commit.reported.all() for _, commit in epochs)
+    numbers = {plan.epoch for plan, _ in epochs}
+    events = [event for event in cluster.events if getattr(event, "epoch", 0) in numbers]
+    assert sum(commit.energy_wh for _, commit in epochs) == pytest.approx(sum_debited_wh(events))
+
+
+def test_no_uplink_is_refused_if_the_confirmation_is_lost(tmp_path, monkeypatch):
+    @wrap_function(monkeypatch, LeaderOutbox, "_post_bundle")
+    def drop_confirmation(original, self, destination, bundle, *arguments):
+        return (
+            0.0
+            if getattr(bundle, "leader", 0) is None
+            else original(self, destination, bundle, *arguments)
+        )
+
+    settings = SETTINGS | {"training.max_contact_wait_s": 1}
+    cluster = run_to_target(tmp_path, FAULTS, **settings)
+    assert_all_tiles_are_held(cluster)
+    epochs = list_restoration_epochs(cluster)
+    assert not epochs[0][1].reported.any()
+    assert all(commit.reported[1] for plan, commit in epochs if len(plan.shipments))
+
+
+def run_extended_job(directory, rate_bps=1e9, faults=()):
+    """sat1 loses its tiles under the first lease, which ends at the first horizon."""
+    settings = write_contacts(directory, list_station_rows("gs0", [2, 3], rate_bps))
+    settings |= {"planner.policy": "none", "data.tile_bytes": 1e5, "training.target_accuracy": 0.99}
+    job = build_mesh_job(directory, **settings)
+    cluster = run_planned_job(job, [build_fault("wipe_disk", (1,), 25, 25), *faults])
+    assert cluster.leader.committed.restorable_counts.sum() == 40
+    job = build_mesh_job(directory, **settings, **{"training.horizon_s": 300})
+    extend_job(cluster, job, job.planner)
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"rate_bps": 2e7}, {"faults": [build_fault("crash", (1,), 105, 9000)]}]
+)
+def test_lost_tiles_do_not_delay_the_next_lease(tmp_path, options):
+    cluster = run_extended_job(tmp_path, **options)
+    assert len(list_holders(cluster)) == 2
+    rounds = [commit for commit in list_records(cluster, Commit) if commit.get_round()]
+    assert all(commit.leader is not None for commit in rounds)
+
+
+@pytest.mark.parametrize(("rate_bps", "missing_count"), [(1e9, 0), (2e7, 0), (2e6, 40)])
+def test_extension_restores_tiles_if_that_is_brief(tmp_path, rate_bps, missing_count):
+    cluster = run_extended_job(tmp_path, rate_bps)
+    assert cluster.leader.committed.restorable_counts.sum() == missing_count
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    """Three tiles move from sat1 to sat3."""
+    policy = "orbital_rebalancer.simulation.jobs:DeliveryPolicy"
+    settings = {"ground.archive": False, "planner.policy": policy, "training.horizon_s": 2000}
+    return build_mesh_job(tmp_path_factory.mktemp("delivery"), **settings)
+
+
+def run_job_without_archive(job, faults):
+    cluster = build_cluster(job, faults)
+    recalls = np.ones(job.dataset.spec.class_count)
+    cluster.leader_config = dataclasses.replace(cluster.leader_config, evaluate=lambda _: recalls)
+    cluster.start_leader()
+    while cluster.run_step():
+        pass
+    assert list_records(cluster, Finish)[0].reason.endswith("ground.archive = false")
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [build_fault("wipe_disk", (3,), 21, 60)],
+        [build_fault("wipe_disk", (3,), 21, 22), build_fault("pause", (1,), 21, 700)],
+    ],
+    ids=["loss is unreported at the target", "former owner returns after the polling"],
+)
+def test_no_satellite_holds_a_missing_tile_at_the_end(job, faults):
+    cluster = run_job_without_archive(job, faults)
+    assert any(commit.returns for commit in list_records(cluster, Commit))
+    ownership = cluster.leader.committed.ownership
+    missing = list_intervals(ownership, ownership.is_missing)
+    held = [bounds for executor in cluster.satellites for bounds in executor._store.held]
+    assert not any(clip_ranges(missing, *bounds) for bounds in held)
+
+
+def test_job_does_not_wait_for_a_copy_that_is_lost_too(job):
+    cluster = run_job_without_archive(job, [build_fault("wipe_disk", (1, 3), 21, 60)])
+    assert not any(commit.returns for commit in list_records(cluster, Commit))
+    assert cluster.leader.committed.time_s < 300
+
+
+def test_new_owner_reads_its_tiles_before_their_copies_are_released(job):
+    cluster = build_cluster(job)
+    while not any(len(commit.handoffs) for commit in list_records(cluster, Commit)):
+        cluster.run_step()
+    segment, read_into = list_segments(cluster.disks[3].list_files())[1], cluster.disks[3].read_into
+    name = get_segment_name(segment)
+    cluster.disks[3].read_into = lambda *args: 0 if args[0] == name else read_into(*args)
+    machine = cluster.satellites[3].machine
+    machine.train = lambda: skip_training(machine)
+    cluster.run_until_epoch(10)
+    assert any(commit.returns for commit in list_records(cluster, Commit))
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+def skip_training(machine):
+    """Training could sample a damaged tile, and so notice the damage."""
+    machine._execution.training = None
+    return machine._report_if_complete()
+
+
+@pytest.mark.parametrize(("tile_bytes", "expected_lease_count"), [(2e6, 2), (1e8, 1)])
+def test_leader_of_a_fixed_duration_returns_its_lease_for_a_brief_restoration(
+    tmp_path, tile_bytes, expected_lease_count
+):
+    settings = {"training.objective": "accuracy", "training.horizon_s": 300}
+    job = build_mesh_job(
+        tmp_path, **settings, **{"data.tile_bytes": tile_bytes, "planner.policy": "none"}
+    )
+    cluster = build_cluster(job, [build_fault("wipe_disk", (1,), 40, 40)], job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    leases = [item for item in list_records(cluster, Lease) if item.time_s < 250]
+    assert [item.reason for item in leases].count("granted") == expected_lease_count
+    assert cluster.leader.committed.ownership.is_missing.any() == (expected_lease_count == 1)

@@ -1,0 +1,221 @@
+"""Satellites capture their tiles during the job."""
+
+import numpy as np
+import pytest
+from support.capture_jobs import DURATION_S, TILE_COUNT, build_job, run_cluster
+from support.orbit_jobs import (
+    build_fault,
+    get_violation_codes,
+    list_records,
+    wrap_function,
+)
+
+from orbital_rebalancer.base.ranges import count_tiles, list_tile_ids
+from orbital_rebalancer.datasets.capture import list_satellites
+from orbital_rebalancer.protocol.satellite.capture import Camera
+from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
+from orbital_rebalancer.records.captures import ReportedCaptures
+from orbital_rebalancer.records.history import Deleted, Trained
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
+from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS
+from orbital_rebalancer.simulation.results import run_seed
+
+SATELLITE_COUNT = 6
+
+
+def list_reports(cluster):
+    commits = list_records(cluster, Commit)
+    return [(commit, report) for commit in commits for report in commit.captures or ()]
+
+
+def list_capture_times_s(cluster, satellite):
+    """Return the times of the satellite's committed tiles."""
+    reports = (report for _, report in list_reports(cluster) if report.satellite == satellite)
+    tile_ids = list_tile_ids([bounds for report in reports for bounds in report.tiles])
+    return sorted(cluster.job.dataset.captures.times_s[tile_ids].round(6).tolist())
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_each_tile_gets_one_owner_after_its_capture_and_can_then_move(aggregator):
+    cluster = run_cluster(job := build_job(aggregator))
+    schedule, committed = job.dataset.captures, cluster.leader.committed
+    assert cluster.check_history().verdict == "passed"
+    assert not cluster.read_records()[0].initial_counts.any()
+    first_owners, reported_ids = list_satellites(schedule.label_counts), []
+    for commit, report in list_reports(cluster):
+        tile_ids = list_tile_ids(report.tiles)
+        assert (first_owners[tile_ids] == report.satellite).all()
+        assert schedule.times_s[tile_ids].max() <= commit.time_s
+        reported_ids += tile_ids.tolist()
+    assert sorted(reported_ids) == list(range(SATELLITE_COUNT * TILE_COUNT))
+    assert not committed.ownership.is_unowned.any()
+    assert np.array_equal(committed.captures.label_counts, schedule.label_counts)
+    trainings = [event for event in cluster.events if isinstance(event, Trained)]
+    assert trainings[0].start_s < DURATION_S / 2
+    assert all(schedule.times_s[list_tile_ids(e.ranges)].max() < e.start_s for e in trainings)
+    moved = np.concatenate([commit.handoffs for commit in list_records(cluster, Commit)])
+    moved_times_s = schedule.times_s[list_tile_ids(moved[["first", "stop"]].tolist())]
+    assert moved_times_s.min() < DURATION_S / 4 < DURATION_S / 2 < moved_times_s.max()
+
+
+@pytest.mark.simulated
+def test_a_full_store_skips_captures_and_evicts_nothing():
+    cluster = run_cluster(build_job(policy="none", capacity=15))
+    assert cluster.check_history().verdict == "passed"
+    captures = cluster.leader.committed.captures
+    assert (captures.skipped_count, captures.missed_count) == (25 * SATELLITE_COUNT, 0)
+    assert list_capture_times_s(cluster, 0) == list(range(2, 32, 2))
+    assert not any(isinstance(event, Deleted) for event in cluster.events)
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", ["crash", "pause", "full_disk"])
+def test_a_satellite_misses_the_captures_of_its_outage(kind):
+    cluster = run_cluster(build_job(policy="none"), [build_fault(kind, (2,), 31, 51)])
+    assert not get_violation_codes(cluster)
+    assert list_capture_times_s(cluster, 2) == [*range(2, 32, 2), *range(52, 82, 2)]
+    captures = cluster.leader.committed.captures
+    assert (captures.skipped_count, captures.missed_count) == (0, 10)
+
+
+@pytest.mark.simulated
+def test_a_wiped_satellite_loses_its_earlier_captures_and_takes_none_again():
+    cluster = run_cluster(build_job(policy="none"), [build_fault("wipe_disk", (2,), 41, 51)])
+    assert not get_violation_codes(cluster)
+    schedule, committed = cluster.job.dataset.captures, cluster.leader.committed
+    held_times_s = schedule.times_s[list_tile_ids(cluster.satellites[2]._store.held)]
+    assert sorted(held_times_s.round(6).tolist()) == list(range(52, 82, 2))
+    lost_count = committed.ownership.counts[1].sum()
+    assert lost_count > 0
+    assert lost_count + committed.captures.missed_count == 25
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_captures_give_back_the_storage_of_missing_tiles(aggregator, monkeypatch):
+    """The plan of a fork that lacks the earlier reports lists none of the missing tiles."""
+
+    @wrap_function(monkeypatch, SatelliteMachine, "_store_captures")
+    def store_captures(original, self, *arguments):
+        tiles, self._tiles = self._tiles, self._tiles._replace(owned=[])
+        yield from original(self, *arguments)
+        self._tiles = tiles
+
+    job = build_job(aggregator, policy="none", capacity=12, has_archive=True)
+    cluster = run_cluster(job, [build_fault("wipe_disk", (2,), 41, 71)])
+    assert not get_violation_codes(cluster)
+    assert any(type(event) is Deleted and event.satellite == 2 for event in cluster.events)
+    commits, counts = list_records(cluster, Commit), cluster.leader.committed.ownership.counts
+    assert any(len(commit.lost) for commit in commits)
+    assert counts[:, 2].sum() == 12
+    assert aggregator == "orbit" or not counts[1].any()  # Only the ground's plans restore tiles.
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_restarts_do_not_change_what_is_captured(aggregator):
+    job, faults = build_job(aggregator, capacity=30), [build_fault("crash", (2,), 31, 51)]
+    clusters = run_cluster(job, faults), run_cluster(job, faults, restart_stride=97)
+    expected, actual = ([report for _, report in list_reports(item)] for item in clusters)
+    assert actual == expected
+    assert clusters[1].leader.committed.files == clusters[0].leader.committed.files
+    assert clusters[1].leader.committed.captures.skipped_count > 0
+
+
+@pytest.mark.simulated
+def test_no_plan_samples_more_than_the_reports_have_stated():
+    cluster = run_cluster(job := build_job(policy="none"))
+    counts = np.zeros_like(job.initial_counts)
+    known, round_count = ReportedCaptures(counts.sum(axis=1), counts), 0
+    for record in cluster.read_records():
+        if isinstance(record, Plan):
+            assert (record.schedule.sample_counts <= known.label_counts).all()
+            round_count += bool(record.schedule.sample_counts.any())
+        elif isinstance(record, Commit):
+            known = known.add_reports(record.captures or (), np.array(job.class_offsets))
+    assert round_count > 5
+
+
+@pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk", "stale_live_disk"])
+def test_a_capture_that_a_fault_destroys_before_its_report_is_missed(kind):
+    job, faults = build_job(), [build_fault(kind, (0,), 7, 7.5)]
+    camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, lambda: faults)
+    assert camera.count_due_captures(7) == 3
+    # Capture 0 precedes the fault. Only a full store explains the absence of capture 3, after it.
+    assert camera.build_report(0, 4, camera.list_tiles(1, 3), 9).missed_count == 1
+
+
+def test_a_report_with_too_many_ranges_covers_only_the_first_captures():
+    job = build_job()
+    camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, list)
+    camera._max_range_count = 3
+    held = [(key, key + 1) for key in list_tile_ids(camera.list_tiles(0))[::2].tolist()]
+    report = camera.build_report(0, TILE_COUNT, held, DURATION_S)
+    assert 0 < count_tiles(report.tiles) <= 3
+    assert 0 < report.stop_number < TILE_COUNT
+
+
+def train_before_capture(patch):
+    @wrap_function(patch, Camera, "count_due_captures")
+    def count_due_captures(original, self, time_s):
+        return original(self, time_s + 30)
+
+
+def capture_again(patch):
+    @wrap_function(patch, Camera, "build_report")
+    def build_report(original, self, first_number, *arguments):
+        return original(self, max(first_number - 1, 0), *arguments)
+
+
+def skip_with_free_storage(patch):
+    @wrap_function(patch, Camera, "store_tiles")
+    def store_tiles(original, self, first_number, *arguments):
+        return original(self, first_number + 1, *arguments)
+
+
+def evict_unreported_captures(patch):
+    patch.setattr(SatelliteMachine, "_list_new_captures", lambda self: [])
+    patch.setattr(SatelliteMachine, "_list_unreleased", lambda self, tiles: [])
+    patch.setattr(SatelliteMachine, "_list_unlisted_copies", lambda *arguments: [])
+
+    @wrap_function(patch, SatelliteMachine, "_report_captures")
+    def report_captures(original, self, *arguments):
+        return original(self, *arguments) if self.tag.epoch % 2 else None
+
+
+def capture_other_pixels(patch):
+    @wrap_function(patch, Camera, "__init__")
+    def initialize(original, self, schedule, satellite, render_tiles, read_faults):
+        def render_other_tiles(tile_ids):
+            records = render_tiles(tile_ids)
+            records[:, 0] += 1
+            get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
+            return records
+
+        original(self, schedule, satellite, render_other_tiles, read_faults)
+
+
+EXPECTED_CODES = {
+    train_before_capture: {"trained-before-capture", "capture-unscheduled"},
+    capture_again: {"tile-captured-twice"},
+    skip_with_free_storage: {"capture-dropped"},
+    evict_unreported_captures: {"deleted-owned-tile"},
+    capture_other_pixels: {"checksum-sum-mismatch"},
+}
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("insert_bug", EXPECTED_CODES, ids=lambda function: function.__name__)
+def test_the_checker_reports_a_seeded_bug(insert_bug, monkeypatch):
+    insert_bug(monkeypatch)
+    assert get_violation_codes(run_cluster(build_job(policy="none"))) >= EXPECTED_CODES[insert_bug]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("seed", CAPTURE_SEEDS[:2])
+def test_simulator_seed(seed):
+    result = run_seed(seed)
+    assert result.failures == []
+    assert result.coverage["captured_tiles"] > 0
