@@ -1,6 +1,7 @@
-"""Reading someone else's run executes none of its code, and writes nothing outside it."""
+"""Reading someone else's run executes none of its code, and uses no file outside it."""
 
 import json
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -12,9 +13,11 @@ from PIL import Image
 from support.commands import QUICK_OPTIONS, run_command
 from support.paths import REPOSITORY_ROOT
 
+import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.jobs.output_files import write_output
 from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.results.status import read_status
 
 pytestmark = pytest.mark.processes
 
@@ -75,6 +78,62 @@ def test_report_follows_no_link_in_the_run(received_run, name, target):
     with pytest.raises(InputError, match="symbolic link"):
         write_report(received_run, figure_format="svg")
     assert {path: path.read_bytes() for path in own_run.glob("*.*")} == files
+
+
+READERS = {
+    "report": write_report,
+    "status": read_status,
+    "events": lambda path: list(orbital.read_events(path)),
+    "check": orbital.check,
+    "open_run": orbital.open_run,
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("name", ["summary.json", "history", "satellites/0/segment-0.tiles"])
+def test_reader_follows_no_link_out_of_the_run(received_run, reader, name):
+    (received_run / name).rename(outside_path := received_run.with_name("outside"))
+    (received_run / name).symlink_to(outside_path)
+    with pytest.raises(InputError, match=f"{name} is a symbolic link"):
+        READERS[reader](received_run)
+
+
+def test_pipe_in_a_run_is_refused(received_run):
+    os.mkfifo(received_run / "history/pipe")
+    with pytest.raises(InputError, match="pipe is a device, pipe or socket"):
+        read_status(received_run)
+
+
+def test_run_may_lie_behind_a_link_and_have_links_within_it(received_run):
+    (received_run / "latest.json").symlink_to("summary.json")
+    (path := received_run.with_name("link")).symlink_to(received_run)
+    assert read_status(path)["state"] == "finished"
+
+
+@pytest.mark.parametrize("reader", ["report", "status", "events"])
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_grid_reads_no_run_outside_it(comparison, tmp_path, reader, is_linked):
+    ignored = shutil.ignore_patterns("report*")
+    directory = shutil.copytree(comparison, tmp_path / "grid", ignore=ignored)
+    manifest = json.loads((directory / "experiment.json").read_text())
+    (path := directory / "runs" / manifest["cells"][0]["run_id"]).rename(tmp_path / "other")
+    if is_linked:
+        path.symlink_to(tmp_path / "other")
+    else:
+        manifest["cells"][0]["run_id"] = "../../other"
+        (directory / "experiment.json").write_text(json.dumps(manifest))
+    with pytest.raises(InputError, match="symbolic link" if is_linked else "run_id = "):
+        READERS[reader](directory)
+
+
+def test_output_follows_no_link_at_a_predictable_temporary_path(tmp_path):
+    (own_path := tmp_path / "own.txt").write_text("own")
+    with write_output(tmp_path / "table.csv") as first_path:
+        first_path.touch()
+    first_path.symlink_to(own_path)
+    with write_output(tmp_path / "table.csv") as temporary_path:
+        temporary_path.write_text("output")
+    assert own_path.read_text() == "own"
 
 
 def test_label_of_a_grid_cannot_name_a_file_outside_it(comparison, tmp_path):

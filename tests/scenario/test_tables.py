@@ -1,3 +1,5 @@
+import csv
+
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
@@ -153,3 +155,11 @@ def test_fault_keyword_that_matches_a_node_in_another_case_is_refused(write_csv)
     assert read_faults(write_csv(f"{header}1,crash,Leader,1"), node_names, 2)[0].targets == (0,)
     with pytest.raises(InputError, match="row 2: target 'leader' is both"):
         read_faults(write_csv(f"{header}1,crash,leader,1"), node_names, 2)
+
+
+def test_line_break_in_a_name_starts_no_row(tmp_path):
+    names = ["tile\r=1+1", "tile\n=1+1", "tile\r\n"]
+    write_table(path := tmp_path / "table.csv", ["path"], [[name] for name in names])
+    with path.open(newline="") as file:
+        assert list(csv.reader(file)) == [["path"], *([name] for name in names)]
+    assert path.read_bytes().startswith(b"path\n")

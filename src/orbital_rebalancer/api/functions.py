@@ -28,7 +28,11 @@ from orbital_rebalancer.jobs.snapshot.code_server import get_input_path
 from orbital_rebalancer.jobs.unused_keys import require_used_keys
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.logged_progress import update_progress
-from orbital_rebalancer.results.status import read_progress, require_run_directory
+from orbital_rebalancer.results.status import (
+    read_progress,
+    require_contained_run,
+    require_run_directory,
+)
 from orbital_rebalancer.results.version_events import (
     EventCallback,
     LiveReader,
@@ -167,7 +171,7 @@ def open_run(run_directory: Path | str) -> RunResult:
     """Read a finished, stopped or running run, as far as it has committed. No file changes."""
     from orbital_rebalancer.results.log_summary import read_summary
 
-    directory = require_run_directory(Path(run_directory).absolute())
+    directory = require_contained_run(Path(run_directory).absolute())
     summary = read_summary(directory)
     return RunResult(directory.root, summary["reached_target"], summary["mission_time_s"], summary)
 

@@ -1,22 +1,25 @@
 """Atomic and durable file writes."""
 
 import os
+import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import psutil
 
 TEMPORARY_PATTERN = ".*.tmp"
+READ_ONLY_MODE, PRIVATE_MODE = 0o444, 0o400
 
 
 @contextmanager
 def replace_file(path: Path, is_durable: bool = True) -> Iterator[Path]:
     """Yield a temporary path, which then replaces path atomically. The caller syncs the directory.
 
-    An OSError names path.
+    Its name is random, so nobody can have put a link there. An OSError names path.
     """
-    temporary_path = path.with_name(f".{path.name[:50]}.{os.getpid()}.tmp")
+    temporary_path = path.with_name(f".{path.name[:50]}.{secrets.token_hex(8)}.{os.getpid()}.tmp")
     try:
         yield temporary_path
         if is_durable:
@@ -48,11 +51,13 @@ def _is_running(process_id: int) -> bool:
         return True
 
 
-def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
-    """Replace path with a read-only file."""
-    with replace_file(path) as temporary_path, temporary_path.open("wb") as file:
+def publish_file(
+    path: Path, chunks: Iterable[bytes | memoryview], mode: int = READ_ONLY_MODE
+) -> None:
+    """Replace path with a file that has mode, less the umask, from its creation on."""
+    opener = partial(os.open, mode=mode)
+    with replace_file(path) as temporary_path, open(temporary_path, "xb", opener=opener) as file:
         file.writelines(chunks)
-        os.fchmod(file.fileno(), 0o444)
 
 
 def probe_disk(path: Path) -> bool:

@@ -24,10 +24,13 @@ def predict_classes(
     as_json: JsonOption = False,
 ) -> None:
     """Classify a directory of images with a trained model."""
+    from orbital_rebalancer.base.containment import require_contained_files
     from orbital_rebalancer.jobs.output_files import has_columns, require_replaceable, write_output
     from orbital_rebalancer.scenario.tables import write_table
     from orbital_rebalancer.training.models.export import Prediction, predict_images
 
+    if model.is_dir():
+        require_contained_files(model)
     if output is not None:
         require_replaceable(output, "predict", is_own_kind=has_columns(output, Prediction._fields))
     with isolate_user_code(), enter_stage("Classifying"):

@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 import os
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from orbital_rebalancer.base.containment import require_contained_files
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import TEMPORARY_PATTERN, replace_file
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -27,6 +29,7 @@ RESULT_FILE = "result.json"
 """Marks a finished cell."""
 ERROR_FILE = "error.txt"
 IDENTITY_FILE = "run.json"
+_RUN_ID_PATTERN = re.compile(r"[\w-]+")
 
 
 def choose_run_directory(name: str) -> Path:
@@ -135,9 +138,16 @@ def read_json(path: Path) -> dict[str, Any]:
 
 
 def read_grid_manifest(directory: Path) -> dict[str, Any]:
-    """Return the manifest of a sweep or comparison."""
+    """Return the manifest of a sweep or comparison, whose runs all lie inside directory."""
+    require_contained_files(directory)
     if (manifest := read_json(directory / MANIFEST_FILE)).get("kind") == FORECAST_KIND:
         raise InputError(f"{directory} holds a forecast, and no runs. Its table is results.csv.")
+    for cell in manifest["cells"]:
+        if not _RUN_ID_PATTERN.fullmatch(str(cell["run_id"])):
+            raise InputError(
+                f"{directory / MANIFEST_FILE}: run_id = {cell['run_id']!r}: expected the name of a "
+                f"directory in {directory / 'runs'}."
+            )
     return manifest
 
 

@@ -20,7 +20,7 @@ from orbital_rebalancer.report.analyses import start_analyses
 from orbital_rebalancer.report.content import FigureFormat, Report
 from orbital_rebalancer.report.map_data import compress_bytes
 from orbital_rebalancer.results.check import open_checkable_log
-from orbital_rebalancer.results.status import require_run_directory
+from orbital_rebalancer.results.status import require_contained_run
 
 CHECKSUM_PREFIX = b"\n<!-- orbital-rebalancer report sha256 "
 PAGE_SIGNATURE = b'<p class="product">Orbital Rebalancer</p>'
@@ -132,7 +132,7 @@ def render_page(report: Report) -> str:
 
 
 def _require_run(path: Path) -> RunDirectory:
-    directory = require_run_directory(path)
+    directory = require_contained_run(path)
     if (path / RESULT_FILE).exists() and not directory.commit_log.exists():
         raise InputError(
             f"{path}: the grid deleted this run's commit log. Report on the grid's directory, or "

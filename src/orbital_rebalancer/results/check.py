@@ -23,13 +23,13 @@ from orbital_rebalancer.records.run_files import (
 )
 from orbital_rebalancer.results.etcd_snapshot import open_current_log
 from orbital_rebalancer.results.fault_history import find_last_appends, find_last_terms
-from orbital_rebalancer.results.status import require_run_directory
+from orbital_rebalancer.results.status import require_contained_run
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 @enter_stage("Checking the history and the stores")
 def build_check_report(directory: Path, observed_path: Path | None = None) -> dict[str, Any]:
-    run_directory = require_run_directory(directory)
+    run_directory = require_contained_run(directory)
     if (directory / RESULT_FILE).exists() and not run_directory.history.exists():
         raise InputError(
             f"{directory}: the grid checked this run and then deleted its history. {RESULT_FILE} "

@@ -7,6 +7,7 @@ from typing import Any
 
 import psutil
 
+from orbital_rebalancer.base.containment import require_contained_files
 from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.jobs.outputs import (
@@ -38,11 +39,18 @@ def require_run_directory(directory: Path) -> RunDirectory:
     return run_directory
 
 
+def require_contained_run(directory: Path) -> RunDirectory:
+    """Like require_run_directory, for the commands that are safe to use on a received run."""
+    run_directory = require_run_directory(directory)
+    require_contained_files(directory)
+    return run_directory
+
+
 def read_status(directory: Path) -> dict[str, Any]:
     """Return "state" (running, stopped or finished) with the progress, summary or run counts."""
     if (directory / MANIFEST_FILE).is_file():
         return _read_grid_status(directory)
-    run_directory = require_run_directory(directory)
+    run_directory = require_contained_run(directory)
     is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
     if (summary := _read_verified_summary(run_directory)) is not None:
         status = {"kind": "run", "state": "finished", **summary}

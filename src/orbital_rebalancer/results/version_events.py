@@ -28,7 +28,7 @@ from orbital_rebalancer.records.run_files import has_started_log
 from orbital_rebalancer.results.etcd_snapshot import open_current_log
 from orbital_rebalancer.results.log_reader import LogReader
 from orbital_rebalancer.results.log_summary import summarize_log
-from orbital_rebalancer.results.status import require_run_directory
+from orbital_rebalancer.results.status import require_contained_run
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 CURSOR_FILE = "last_event.json"
@@ -61,7 +61,7 @@ def _convert_row(row: dict[str, Any]) -> Event:
 
 def read_run_events(path: Path) -> list[Event]:
     """Return the events of a running, stopped or finished run."""
-    run, table_path = require_run_directory(path), path / "rounds.csv"
+    run, table_path = require_contained_run(path), path / "rounds.csv"
     if not run.commit_log.exists() and table_path.exists():
         with table_path.open(encoding="utf-8-sig", newline="") as file:
             return list(map(_convert_row, csv.DictReader(file)))
@@ -113,7 +113,7 @@ def iterate_events(path: Path, after_version: int = 0, follow: bool = False) -> 
     if (path / MANIFEST_FILE).is_file():
         yield from (e for e in _iterate_grid(path, follow) if e["model_version"] > after_version)
         return
-    lock, reader, is_running = require_run_directory(path).lock, LiveReader(path), True
+    lock, reader, is_running = require_contained_run(path).lock, LiveReader(path), True
     while is_running:
         is_running = follow and is_locked(lock)  # First: the run may end meanwhile.
         for event in reader.poll_events() if is_running else read_run_events(path):

@@ -3,7 +3,9 @@
 import contextlib
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.jobs.identity import HostOptions
 from orbital_rebalancer.jobs.inputs import Inputs, load_inputs
 from orbital_rebalancer.jobs.snapshot.manifest import (
@@ -14,6 +16,7 @@ from orbital_rebalancer.jobs.snapshot.originals import (
     Relocation,
     has_original_content,
     list_changed_originals,
+    list_declared_files,
 )
 from orbital_rebalancer.jobs.stored_inputs import (
     load_stored_inputs,
@@ -26,6 +29,7 @@ from orbital_rebalancer.runs.snapshot_recovery import fetch_started_job, restore
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
+from orbital_rebalancer.transport.credentials import has_credentials
 
 MAX_LISTED_CHANGE_COUNT = 20
 
@@ -42,12 +46,25 @@ def open_inputs(
     elif fetch_started_job(scenario, directory, options, secret):
         manifest = read_manifest(directory)
     else:
-        yield load_inputs(scenario)
+        inputs = load_inputs(scenario)
+        require_no_credentials(inputs, secret)
+        yield inputs
         return
     relocation = Relocation(manifest, directory.root, scenario)
     _print_changes(list(list_changed_originals(manifest, scenario, relocation)), directory)
     with load_stored_inputs(scenario, directory, manifest, relocation) as inputs:
         yield inputs
+
+
+def require_no_credentials(inputs: Inputs, secret: str | None) -> None:
+    """Users publish run directories, and the secret gives full access to the cluster."""
+    for entry in inputs.originals.declared:
+        for path, _ in list_declared_files(entry):
+            if secret and has_credentials(Path(path), secret):
+                raise InputError(
+                    f"input_files includes {path}, which is the cluster's secret or its key, and "
+                    "the run would store it. Move it, or list only the files that your code reads."
+                )
 
 
 def _print_changes(changes: list[str], directory: RunDirectory) -> None:

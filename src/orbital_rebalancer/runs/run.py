@@ -22,6 +22,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.cluster_run import ProgressCallback
 from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
 from orbital_rebalancer.runs.host_start import HostStart
+from orbital_rebalancer.runs.launch_inputs import require_no_credentials
 from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.hosts.cluster import bind_host
@@ -51,7 +52,8 @@ def run_scenario(
     require_empty_directory(output_directory)
     require_supported_log(engine, inputs.scenario.cluster.etcd_endpoints)
     options = HostOptions(secrets.token_hex(8), engine=engine)
-    return launch_host(inputs, output_directory, options, read_secret(None), on_progress)
+    require_no_credentials(inputs, secret := read_secret(None))
+    return launch_host(inputs, output_directory, options, secret, on_progress)
 
 
 def launch_host(

@@ -10,7 +10,7 @@ import unicodedata
 from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, TextIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -69,11 +69,21 @@ def require_text_suffix(path: Path) -> None:
         raise InputError(f"{path}: tables are written as CSV. Choose a name that ends in .csv.")
 
 
+class _LineFeedWriter:
+    """Ends each row with LF. Before Python 3.13, csv quotes only its terminator's line breaks."""
+
+    def __init__(self, file: TextIO) -> None:
+        self._file = file
+
+    def write(self, row: str) -> int:
+        return self._file.write(row.removesuffix("\r\n") + "\n")
+
+
 def write_table(path: Path, column_names: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
     """Write a CSV in which text stays text. read_table removes the escapes."""
     require_text_suffix(path)
     with path.open("w", encoding="utf-8", errors="backslashreplace", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows(
+        csv.writer(_LineFeedWriter(file), lineterminator="\r\n").writerows(
             [escape_text(cell) if isinstance(cell, str) else cell for cell in row]
             for row in itertools.chain([column_names], rows)
         )

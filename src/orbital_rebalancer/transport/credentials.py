@@ -1,21 +1,24 @@
 """Mutual TLS from one shared secret: every host derives the same certificate authority."""
 
 import errno
+import functools
 import hashlib
 import os
 import secrets
 import ssl
+import tempfile
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.base.files import publish_file, replace_file
+from orbital_rebalancer.base.files import PRIVATE_MODE, publish_file, replace_file
 
 SECRET_VARIABLE = "ORBITAL_REBALANCER_SECRET"
 MIN_SECRET_LENGTH = 16
 SERVER_NAME = "orbital-rebalancer"
+_MAX_CREDENTIAL_BYTES = 2**16
 _DEFAULT_NAMES = frozenset({SERVER_NAME, "localhost", "127.0.0.1"})
 
 
@@ -79,8 +82,8 @@ def load_local_secret() -> str:
         directory.chmod(0o700)
         with lock_file(directory / "lock"):
             if not path.exists():
-                publish_file(path, [secrets.token_hex(32).encode()])
-            path.chmod(0o400)  # Until then, the mode of directory protects it.
+                publish_file(path, [secrets.token_hex(32).encode()], PRIVATE_MODE)
+            path.chmod(PRIVATE_MODE)
             return path.read_text().strip()
     except OSError as error:
         raise InputError(
@@ -118,6 +121,26 @@ def derive_credentials(secret: str, directory: Path, host_names: Iterable[str] =
             temporary_path.touch(0o600)
             temporary_path.write_bytes(content)
     return credentials
+
+
+@functools.cache
+def derive_contexts(secret: str) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    """Return the server's and the client's context for secret. No file remains."""
+    with tempfile.TemporaryDirectory() as directory:
+        credentials = derive_credentials(secret, Path(directory))
+        return credentials.server_context(), credentials.client_context()
+
+
+def has_credentials(path: Path, secret: str) -> bool:
+    """Whether the file at path is the secret, or the private key that follows from it."""
+    from orbital_rebalancer.transport.certificates import build_pem_files
+
+    if path.stat().st_size > _MAX_CREDENTIAL_BYTES:
+        return False
+    content = path.read_bytes()
+    if content.decode("utf-8-sig", "surrogateescape").strip() == secret:
+        return True
+    return b"PRIVATE KEY" in content and content == build_pem_files(secret, [SERVER_NAME])[2]
 
 
 def _name_pem_files(directory: Path, names: Iterable[str]) -> Credentials:

@@ -13,7 +13,7 @@ from typing import Any, cast
 from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import ResourceError
-from orbital_rebalancer.base.files import publish_file, replace_file, sync_path
+from orbital_rebalancer.base.files import PRIVATE_MODE, publish_file, replace_file, sync_path
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 
 FILE_NAME_PATTERN = re.compile(r"[0-9a-f]{32}")
@@ -35,7 +35,10 @@ def has_content(path: str | Path, name: str) -> bool:
 
 
 class FileStore:
-    """A directory of read-only files. Call sync_names before a manifest refers to new ones."""
+    """A directory of read-only files. Call sync_names before a manifest refers to new ones.
+
+    Only their owner may read them, since any original, on this host or another, may be private.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -88,7 +91,7 @@ class FileStore:
 
         self.directory.mkdir(parents=True, exist_ok=True)
         with suppress(_HashMismatchError):
-            publish_file(self.get_path(name), verify_chunks())
+            publish_file(self.get_path(name), verify_chunks(), PRIVATE_MODE)
             return True
         return False
 
@@ -108,7 +111,7 @@ class FileStore:
                 raise ResourceError(f"{entry} is on another file system than {self.directory}")
             if not has_content(cached_path := entry / _CACHE_FILE, name):
                 reserve_space(entry, memoryview(data).nbytes)
-                publish_file(cached_path, [data])
+                publish_file(cached_path, [data], PRIVATE_MODE)
             with replace_file(self.get_path(name)) as temporary_path:
                 temporary_path.hardlink_to(cached_path)
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -29,7 +30,7 @@ from orbital_rebalancer.transport.connection import (
     PeerRoute,
     Security,
 )
-from orbital_rebalancer.transport.credentials import Credentials, load_local_secret
+from orbital_rebalancer.transport.credentials import Credentials, derive_contexts, load_local_secret
 
 DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)
@@ -163,11 +164,13 @@ def _build_security(
         raise InputError(
             "addresses beyond loopback need a secret in ORBITAL_REBALANCER_SECRET or --secret-file"
         )
-    # Without TLS, the token alone keeps other local users from the fixed ports.
-    local_secret = load_local_secret() if credentials is None and len(deployment.hosts) > 1 else ""
-    run = deployment.run_name, deployment.hosts, local_secret
+    contexts: tuple[ssl.SSLContext | None, ssl.SSLContext | None] = None, None
+    if credentials is not None:
+        contexts = credentials.server_context(), credentials.client_context()
+    elif len(deployment.hosts) > 1:  # Any local user may listen on the port of an absent host.
+        contexts = derive_contexts(load_local_secret())
     parts = (
-        run,
+        (deployment.run_name, deployment.hosts),
         fingerprint.code,
         (fingerprint.job, settings.standby_count),
         fingerprint.etcd_cluster_id,
@@ -176,8 +179,7 @@ def _build_security(
     )
     return Security(
         b"".join(hashlib.sha256(repr(part).encode()).digest() for part in parts),
-        credentials.server_context() if credentials else None,
-        credentials.client_context() if credentials else None,
+        *contexts,
         LINK_TIMEOUT_FACTOR * settings.failure_timeout_s,
     )
 
