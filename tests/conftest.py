@@ -42,7 +42,7 @@ SLOW_DIRECTORIES = (
     "prediction",
     "benchmark_tools",
 )
-UNGROUPED_NAMES = {*SLOW_FILES, "simulation", "end_to_end", "experiments"}
+UNGROUPED_NAMES = {*SLOW_FILES, "test_stored_modes.py", "simulation", "end_to_end", "experiments"}
 """Any worker runs a test of these. Each other file stays on one worker, to share its fixtures."""
 
 

@@ -9,7 +9,8 @@ images and a contact table that later releases read differently or refuse. With 
 on images with an orientation tag. With -features, it has runs with a user's modules, a budget and
 disk faults. With -ends, it has runs that end at their horizon, near a disk fault or with a model
 whose flat vector has since grown. With -names, it has runs on a ZIP file and on a move table that
-later releases read differently or refuse. create_host_fixtures.py records the runs that use etcd.
+later releases read differently or refuse. With -modes, it has a finished and a killed run of each
+of MODES, and a comparison. create_host_fixtures.py records the runs that use etcd.
 """
 
 import io
@@ -129,6 +130,19 @@ def compute_demand(context):
     return Demand.from_targets(context.held_counts, np.full(context.held_counts.shape, 8))
 """,
 }
+MODES = {
+    "capture": "data.capture_duration_s=200 training.aggregator=orbit ground.archive=false",
+    "fedbuff": "training.algorithm=fedbuff training.buffer_size=4 planner.policy=none",
+    "downlink": "planner.policy=downlink ground.tiles_per_s=5 data.tile_bytes=2e7",
+    "duration": "training.objective=accuracy planner.policy=planned "
+    "faults.schedule=disk-faults.csv",
+    "scaffold": "training.algorithm=scaffold training.aggregator=ground",
+    "modules": "training.model=small_model:build_model planner.policy=quota_policy:compute_demand",
+    "long": "training.tiles_per_s=400 training.aggregator=ground training.model_bytes=1e7 "
+    "training.model=tracking_model:build_model training.algorithm=fedavg planner.policy=none "
+    "training.min_participation=0.3 training.stop_on_plateau=false",
+}
+"""The run `long` has snapshots, and uses the in-process engine."""
 
 
 def clear_owner(member):
@@ -195,6 +209,32 @@ def create_feature_project(project, format_version, source_directory):
             killed = [*command, f"--output=runs/{name}-killed"]
             with subprocess.Popen(killed, start_new_session=True, **options) as process:
                 kill_at_epoch([process], project / f"runs/{name}-killed", 3)
+    replace_paths(project)
+
+
+def create_mode_project(project, format_version, source_directory):
+    """Each finished run has ended at its horizon."""
+    write_scenario(project, format_version)
+    texts = MODULES | {"disk-faults.csv": DISK_FAULTS, "tracking_model.py": TRACKING_MODULE}
+    for name, text in texts.items():
+        (project / name).write_text(text)
+    environment = os.environ | {"PYTHONPATH": source_directory, "PYTHONDONTWRITEBYTECODE": "1"}
+    options = {"cwd": project, "env": environment}
+    program = [sys.executable, "-m", "orbital_rebalancer"]
+    for name, settings in MODES.items():
+        settings += f" training.horizon_s={6000 if name == 'fedbuff' else 300}"
+        settings += " training.target_accuracy=0.99" * (name != "duration")
+        command = [*program, "run", "scenario.toml", *(f"--set={x}" for x in settings.split())]
+        command += ["--engine=in-process"] * (name == "long")
+        finished = subprocess.run([*command, f"--output=runs/{name}-finished"], **options)
+        assert finished.returncode in (0, 3, 4)
+        if name != "long":
+            killed = [*command, f"--output=runs/{name}-killed"]
+            with subprocess.Popen(killed, start_new_session=True, **options) as process:
+                kill_at_epoch([process], project / f"runs/{name}-killed", 2)
+    assert any(project.glob("runs/long-finished/snapshots/*"))
+    comparison = ["compare", "scenario.toml", "--policies=none,full", "--seeds=1-2"]
+    subprocess.run([*program, *comparison, "--output=runs/comparison"], check=True, **options)
     replace_paths(project)
 
 
@@ -314,6 +354,7 @@ if __name__ == "__main__":
             "-features": create_feature_project,
             "-ion": create_ion_project,
             "-misread": create_misread_project,
+            "-modes": create_mode_project,
             "-names": create_name_project,
             "-rotated": create_rotated_project,
         }

@@ -30,7 +30,7 @@ def run_without_privilege(*command):
 
 @pytest.mark.parametrize(
     ("format_version", "name"),
-    [(1, "killed"), (2, "finished"), (3, "orbit-killed"), (7, "orbit-finished")],
+    [(1, "killed"), (2, "finished"), (3, "orbit-killed"), (7, "orbit-finished"), (8, "killed")],
 )
 def test_run_is_read_in_a_read_only_directory(tmp_path, format_version, name):
     directory = unpack_project(format_version, tmp_path) / "runs" / name

@@ -37,7 +37,7 @@ def client(etcd):
         yield client
 
 
-@pytest.fixture(params=[1, 2, 3, 7])
+@pytest.fixture(params=[1, 2, 3, 7, 8])
 def format_version(request):
     return request.param
 
@@ -74,10 +74,15 @@ def read_keys(client):
     return {item.key: item.value for item in client.call("Range", rpc.RangeRequest(**ALL_KEYS)).kvs}
 
 
+def get_chunk_prefix(run_directory):
+    identity = json.loads((run_directory / "run.json").read_text())
+    name = identity.get("log_id") or identity["options"]["run_name"]
+    return f"/orbital-rebalancer/1/{name}/chunks/".encode()
+
+
 def read_recorded_payloads(project, run_directory):
     """The chunks' keys sort by entry and offset."""
-    name = json.loads((run_directory / "run.json").read_text())["options"]["run_name"]
-    prefix, payloads = f"/orbital-rebalancer/1/{name}/chunks/".encode(), {}
+    prefix, payloads = get_chunk_prefix(run_directory), {}
     for key, value in sorted(read_recorded_keys(project).items()):
         if key.startswith(prefix):
             index = key.removeprefix(prefix).partition(b"/")[0]
@@ -126,9 +131,10 @@ def test_runs_are_read_without_a_change(project, client, tmp_path):
 def test_killed_hosts_resume_from_the_log_in_etcd(project, format_version, client, start_launcher):
     directories = list_hosts(project, "killed")
     old_payloads = read_recorded_payloads(project, directories[0])
+    prefix = get_chunk_prefix(directories[0])
     launchers = [start_launcher(path, "resume", path) for path in directories]
     assert wait_for_target(launchers, old_payloads)["fault_count"] == 2
-    other_keys = {key for key in read_recorded_keys(project) if b"/killed" not in key}
+    other_keys = {key for key in read_recorded_keys(project) if not key.startswith(prefix)}
     has_log = any(b"/chunks/" in key for key in read_keys(client).keys() - other_keys)
     assert has_log == (format_version == 1)  # It recorded no location, so it may be a copy.
 
@@ -191,7 +197,7 @@ def test_killed_run_of_one_host_resumes_from_the_log_in_etcd(project, start_laun
     wait_for_target([start_launcher(directory, "resume", directory)], old_payloads)
 
 
-@pytest.mark.parametrize("format_version", [3, 7])
+@pytest.mark.parametrize("format_version", [3, 7, 8])
 def test_repeated_launch_continues_with_an_empty_replacement(project, start_launcher):
     directories = list_hosts(project, "killed")
     old_payloads = read_recorded_payloads(project, directories[0])

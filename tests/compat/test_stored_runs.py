@@ -15,7 +15,7 @@ from orbital_rebalancer.scenario.stored import read_stored_scenario
 only_version_1 = pytest.mark.parametrize("format_version", [1])
 
 
-@pytest.fixture(params=[1, 2, 3, 7])
+@pytest.fixture(params=[1, 2, 3, 7, 8])
 def format_version(request):
     return request.param
 
@@ -123,7 +123,7 @@ def test_finished_run_gets_its_lost_tiles_back(runs):
 
 
 @pytest.mark.processes
-@pytest.mark.parametrize("format_version", [3, 7])
+@pytest.mark.parametrize("format_version", [3, 7, 8])
 def test_runs_that_a_satellite_led_check_and_resume(runs):
     released = json.loads((runs / "orbit-finished/summary.json").read_text())
     for name in ("orbit-finished", "orbit-killed"):

@@ -17,7 +17,7 @@ import numpy as np
 from orbital_rebalancer.records import arrays, exchange
 from orbital_rebalancer.records.columns import pack_array, unpack_array
 
-FORMAT_VERSION = 8
+FORMAT_VERSION = 9
 """Version of the commit log, history, world and satellite journal formats."""
 
 ARRAY_TYPES: tuple[np.dtype[Any], ...] = (

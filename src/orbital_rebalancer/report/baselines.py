@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.compat.conversion.directory import needs_conversion
+from orbital_rebalancer.compat.conversion.directory import needs_original_inputs
 from orbital_rebalancer.compat.conversion.recorded_world import rebuild_older_world
 from orbital_rebalancer.compat.conversion.relocation import (
     read_run_scenario,
@@ -39,7 +39,7 @@ class TimeToTarget(NamedTuple):
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Return the run's world. Raise InputError if the inputs that define it are lost."""
-    if needs_conversion(directory):
+    if needs_original_inputs(directory):
         return rebuild_older_world(directory)
     return read_stored_world(read_stored_scenario(directory.scenario), directory)
 

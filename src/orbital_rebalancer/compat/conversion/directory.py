@@ -4,6 +4,7 @@ Every step is durable, leaves the run readable, and can be repeated. format_vers
 changes last, so the command after a crash repeats all steps.
 """
 
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,6 +22,12 @@ from orbital_rebalancer.compat.conversion.unstarted_host import (
     is_unstarted_host,
 )
 from orbital_rebalancer.jobs.identity import HostOptions, read_identity, write_identity
+from orbital_rebalancer.jobs.snapshot.manifest import (
+    FIRST_FORMAT_VERSION,
+    DamagedSnapshotError,
+    read_manifest,
+)
+from orbital_rebalancer.jobs.stored_inputs import require_same_settings
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -31,6 +38,11 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 def needs_conversion(directory: RunDirectory) -> bool:
     return has_run(directory) and read_identity(directory).format_version < FORMAT_VERSION
+
+
+def needs_original_inputs(directory: RunDirectory) -> bool:
+    """Whether directory has a run of a format without stored inputs."""
+    return has_run(directory) and read_identity(directory).format_version < FIRST_FORMAT_VERSION
 
 
 def convert_run(
@@ -46,19 +58,29 @@ def convert_run(
     with lock_directory(directory), enter_stage(f"Converting to format version {FORMAT_VERSION}"):
         if not needs_conversion(directory):  # Another command has converted it before the lock.
             return
-        with open_deployment(scenario, options, secret) as deployment:
-            log = StoppedLog(scenario, deployment, directory, range(0))
-            if options == read_identity(directory).options and is_unstarted_host(log):
-                call_in_worker(partial(convert_unstarted_host, scenario, directory, options))
-            else:
-                call_in_worker(partial(convert_inputs, scenario, directory, options))
-                _add_light_times(directory)
-                restore_fault_checkpoint(directory, options.host_index)
-                convert_client_states(directory)
-                convert_gauges(directory)
-                convert_etcd_keys(log)
+        if needs_original_inputs(directory):
+            _convert_to_format_8(scenario, directory, options, secret)
+        else:
+            with suppress(DamagedSnapshotError):  # open_inputs restores it, and then compares.
+                require_same_settings(scenario, directory, read_manifest(directory))
         write_identity(directory, replace(read_identity(directory), format_version=FORMAT_VERSION))
         sync_path(directory.root)
+
+
+def _convert_to_format_8(
+    scenario: Scenario, directory: RunDirectory, options: HostOptions, secret: str | None
+) -> None:
+    with open_deployment(scenario, options, secret) as deployment:
+        log = StoppedLog(scenario, deployment, directory, range(0))
+        if options == read_identity(directory).options and is_unstarted_host(log):
+            call_in_worker(partial(convert_unstarted_host, scenario, directory, options))
+        else:
+            call_in_worker(partial(convert_inputs, scenario, directory, options))
+            _add_light_times(directory)
+            restore_fault_checkpoint(directory, options.host_index)
+            convert_client_states(directory)
+            convert_gauges(directory)
+            convert_etcd_keys(log)
 
 
 def _add_light_times(directory: RunDirectory) -> None:

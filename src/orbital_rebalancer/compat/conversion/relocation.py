@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.compat.conversion.directory import needs_conversion
+from orbital_rebalancer.compat.conversion.directory import needs_original_inputs
 from orbital_rebalancer.compat.conversion.stored_readers import select_stored_readers
 from orbital_rebalancer.jobs.fingerprint import (
     JobDescription,
@@ -27,8 +27,8 @@ from orbital_rebalancer.training.models.initial_split import load_run_dataset
 
 
 def read_run_scenario(directory: RunDirectory) -> Scenario:
-    """Return the run's scenario. Only an unconverted run needs to find its originals."""
-    if needs_conversion(directory):
+    """Return the run's scenario. Only a run without stored inputs needs to find its originals."""
+    if needs_original_inputs(directory):
         return read_relocated_scenario(directory)
     return read_stored_scenario(directory.scenario)
 
