@@ -15,3 +15,6 @@ If the store was also full before that fault, the unreported captures that it sk
 
 ## Test
 `test_a_capture_that_a_fault_destroys_before_its_report_is_missed` in `tests/protocol/satellite/test_capture.py`.
+
+## Later
+Such a capture now counts as lost, and that test is replaced. See [stored-captures-without-owner.md](stored-captures-without-owner.md).

@@ -33,8 +33,8 @@ def list_commits(run):
 @pytest.mark.simulated
 def test_fault_of_another_satellite_explains_no_missed_capture(monkeypatch):
     @wrap_function(monkeypatch, Camera, "__init__")
-    def initialize(original, self, schedule, satellite, render_tiles, read_faults):
-        original(self, schedule, satellite, render_tiles, lambda: [fault])
+    def initialize(original, self, schedule, satellite, render_tiles, read_faults, log):
+        original(self, schedule, satellite, render_tiles, lambda: [fault], log)
 
     fault = build_fault("crash", (2,), 31, 51)
     cluster = capture_jobs.run_cluster(capture_jobs.build_job(policy="none"), [fault])
@@ -44,11 +44,11 @@ def test_fault_of_another_satellite_explains_no_missed_capture(monkeypatch):
 @pytest.mark.simulated
 def test_fault_explains_no_capture_that_is_missed_after_its_end(monkeypatch):
     @wrap_function(monkeypatch, Camera, "__init__")
-    def initialize(original, self, schedule, satellite, render_tiles, read_faults):
+    def initialize(original, self, schedule, satellite, render_tiles, read_faults, log):
         def extend_faults():
             return [replace(fault, duration_s=fault.duration_s + 2) for fault in read_faults()]
 
-        original(self, schedule, satellite, render_tiles, extend_faults)
+        original(self, schedule, satellite, render_tiles, extend_faults, log)
 
     faults = [build_fault("crash", (2,), 31, 51)]
     cluster = capture_jobs.run_cluster(capture_jobs.build_job(policy="none"), faults)

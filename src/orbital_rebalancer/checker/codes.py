@@ -27,7 +27,7 @@ CODE_MEANINGS = {
         "tile-captured-twice": "Two commits give a first owner to the same tile.",
         "capture-unscheduled": "A commit has a tile that the satellite had not captured by then.",
         "capture-dropped": (
-            "A satellite omitted a capture, and no full store or fault explains that."
+            "A report omits a capture that was stored, or that no full store or fault explains."
         ),
         "storage-exceeded": "A satellite held more than its `storage_bytes`.",
         "restored-without-archive": (

@@ -27,7 +27,7 @@ from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.leading.model_server import ModelConfig
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.protocol.satellite.capture import BLINDING_FAULT_KINDS, Camera
+from orbital_rebalancer.protocol.satellite.capture import BLINDING_FAULT_KINDS, Camera, CaptureLog
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.protocol.state.ownership import compute_initial_ranges
 from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
@@ -189,6 +189,7 @@ class Job:
         satellite: int,
         read_contact: Callable[[int], bytes],
         read_faults: Callable[[], Iterable[Fault]] = list,
+        capture_log: CaptureLog | None = None,
     ) -> SatelliteConfig:
         """read_contact returns the CONTACT row with an index, or b"" if there is none.
 
@@ -196,7 +197,8 @@ class Job:
         """
         camera = None
         if captures := self.dataset.captures:
-            camera = Camera(captures, satellite, self.archive.render_tiles, read_faults)
+            render_tiles = self.archive.render_tiles
+            camera = Camera(captures, satellite, render_tiles, read_faults, capture_log)
 
         def is_link_open(hop: Hop) -> bool:
             if hop.contact == LOOPBACK_CONTACT:

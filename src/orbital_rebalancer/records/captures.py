@@ -41,9 +41,9 @@ class CaptureReport(NamedTuple):
     satellite: int
     stop_number: int
     tiles: Ranges
-    """Those that it has stored."""
+    """Those that it has stored, even if it has lost them since."""
     missed_count: int
-    """Those that a scheduled fault prevented or destroyed. It has skipped the others."""
+    """Those that a scheduled fault kept out of the store. It has skipped the others."""
 
 
 class ReportedCaptures(msgspec.Struct, frozen=True):

@@ -135,6 +135,11 @@ class RunDirectory:
     def satellites(self) -> Path:
         return self.root / "satellites"
 
+    @property
+    def cameras(self) -> Path:
+        """Has each satellite's CaptureLog, if the job captures its tiles."""
+        return self.root / "cameras"
+
     def get_model_path(self, version: int) -> Path:
         """Return the file in models/ of this version."""
         return self.models / f"version-{version:05d}.safetensors"

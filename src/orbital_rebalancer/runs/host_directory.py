@@ -88,6 +88,7 @@ def discard_unstarted_state(directory: RunDirectory) -> None:
     """Remove what the launcher wrote for a run of which the directory has seen no entry."""
     for path in (
         directory.satellites,
+        directory.cameras,
         directory.history,
         directory.tensors,
         directory.injector,

@@ -31,6 +31,7 @@ from orbital_rebalancer.protocol.messages import (
     CallMessage,
     Message,
 )
+from orbital_rebalancer.protocol.satellite.capture import CaptureLog
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     DiskDamaged,
@@ -101,6 +102,7 @@ class InProcessCluster(InProcessLoop):
         self._collector = FaultCollector(job.world.node_names)
         self._killed: set[int] = set()
         self._camera_faults: list[tuple[int, Fault]] = []
+        self._capture_logs = [CaptureLog() for _ in segments]
         self._flips = FlipSchedule(job.faults)
         self._volatile_states: dict[int, VolatileState] = {}
         self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
@@ -120,6 +122,7 @@ class InProcessCluster(InProcessLoop):
             satellite,
             lambda index: job.world.contacts.rows[index : index + 1].tobytes(),
             lambda: (fault for target, fault in self._camera_faults if target == satellite),
+            self._capture_logs[satellite],
         )
         state = recover_saved_state(store, self._volatile_states.get(satellite))
         machine = build_satellite_machine(config, state.account)

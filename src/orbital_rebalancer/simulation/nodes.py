@@ -33,6 +33,7 @@ from orbital_rebalancer.protocol.messages import (
     TickDone,
     Timeout,
 )
+from orbital_rebalancer.protocol.satellite.capture import Camera, CaptureLog
 from orbital_rebalancer.records.history import (
     DiskDamaged,
     HistoryEvent,
@@ -147,6 +148,8 @@ class SimulatedSatellite(SimulatedNode):
         )
         self.old_copies: list[dict[str, bytes]] = []
         self.is_disk_full = False
+        self.capture_log = CaptureLog()
+        self.camera: Camera | None = None
         gauge = self.gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(simulation.build_leader_config, 0)
@@ -177,8 +180,12 @@ class SimulatedSatellite(SimulatedNode):
             return
         store.max_account_copy_bytes = MAX_ACCOUNT_COPY_BYTES
         config = job.build_satellite_config(
-            satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
+            satellite,
+            lambda index: job.world.contacts.rows[index : index + 1].tobytes(),
+            list,
+            self.capture_log,
         )
+        self.camera = config.camera
         machine = build_satellite_machine(config, store.account)
         self._executor = SatelliteExecutor(
             machine, store, self, job.world.satellite_count, self.simulation.has_barrier

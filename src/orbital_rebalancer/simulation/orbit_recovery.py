@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.ranges import intersect_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.simulation.nodes import SimulatedSatellite
@@ -36,9 +36,10 @@ class OrbitRecoveryMonitor:
         missing = list_intervals(ownership, ownership.is_missing)
         pending = [f"satellite {node} is silent" for node in np.flatnonzero(committed.silent)]
         for node in self._satellites:
-            owned = list_intervals(
-                ownership, (ownership.owners == node.endpoint) | ownership.is_unowned
-            )
+            owned = list_intervals(ownership, ownership.owners == node.endpoint)
+            if node.camera and committed.captures:
+                unreported = node.camera.list_tiles(committed.captures.stop_numbers[node.endpoint])
+                owned = merge_ranges(owned + unreported)
             if surplus := subtract_ranges(node.held_ranges, owned):
                 pending.append(f"satellite {node.endpoint} has surplus copies {surplus}")
             if found := intersect_ranges(node.held_ranges, missing):

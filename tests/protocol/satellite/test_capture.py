@@ -10,14 +10,16 @@ from support.orbit_jobs import (
     wrap_function,
 )
 
-from orbital_rebalancer.base.ranges import count_tiles, list_tile_ids
+from orbital_rebalancer.base.ranges import count_tiles, list_tile_ids, merge_ranges
 from orbital_rebalancer.datasets.capture import list_satellites
-from orbital_rebalancer.protocol.satellite.capture import Camera
+from orbital_rebalancer.protocol.satellite.capture import Camera, CaptureLog, CaptureOutcomes
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.records.captures import ReportedCaptures
-from orbital_rebalancer.records.history import Deleted, Trained
+from orbital_rebalancer.records.history import Deleted, Stored, Trained
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
+from orbital_rebalancer.runtime.files.capture_log_file import CaptureLogFile
+from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS
 from orbital_rebalancer.simulation.results import run_seed
 
@@ -138,13 +140,62 @@ def test_no_plan_samples_more_than_the_reports_have_stated():
     assert round_count > 5
 
 
-@pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk", "stale_live_disk"])
-def test_a_capture_that_a_fault_destroys_before_its_report_is_missed(kind):
-    job, faults = build_job(), [build_fault(kind, (0,), 7, 7.5)]
-    camera = Camera(job.dataset.captures, 0, job.archive.render_tiles, lambda: faults)
-    assert camera.count_due_captures(7) == 3
-    # Capture 0 precedes the fault. Only a full store explains the absence of capture 3, after it.
-    assert camera.build_report(0, 4, camera.list_tiles(1, 3), 9).missed_count == 1
+def run_with_unreported_captures(monkeypatch, job, kind):
+    """Satellite 2 stores captures from the start, but reports none before its disk fault."""
+
+    @wrap_function(monkeypatch, SatelliteMachine, "_report_captures")
+    def report_captures(original, self, stored, time_s):
+        return original(self, stored, time_s) if self.satellite != 2 or time_s > 41 else None
+
+    fault = Fault(41, kind, (2,), False, 30 if kind in OLD_COPY_FAULT_KINDS else 0)
+    return run_cluster(job, [fault])
+
+
+def list_stored_captures(cluster, satellite):
+    events = (event for event in cluster.events if type(event) is Stored)
+    stored = merge_ranges(row for e in events if e.satellite == satellite for row in e.ranges)
+    first_owners = list_satellites(cluster.job.dataset.captures.label_counts)
+    return {key for key in list_tile_ids(stored).tolist() if first_owners[key] == satellite}
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("has_archive", [False, True])
+@pytest.mark.parametrize("kind", DAMAGING_FAULT_KINDS)
+def test_a_capture_that_a_fault_destroys_before_its_report_is_lost(monkeypatch, kind, has_archive):
+    job = build_job(policy="none", has_archive=has_archive)
+    cluster = run_with_unreported_captures(monkeypatch, job, kind)
+    assert not get_violation_codes(cluster)
+    committed = cluster.leader.committed
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert committed.ownership.counts[:, 2].sum() == len(list_stored_captures(cluster, 2))
+    assert committed.ownership.counts[1].any() != has_archive
+    assert committed.captures.skipped_count == 0
+
+
+@pytest.mark.simulated
+def test_a_capture_that_a_full_store_skipped_before_a_wipe_is_not_missed(monkeypatch):
+    job = build_job(policy="none", capacity=10)
+    cluster = run_with_unreported_captures(monkeypatch, job, "wipe_disk")
+    assert not get_violation_codes(cluster)
+    committed = cluster.leader.committed
+    assert committed.ownership.counts[:, 2].sum(axis=1).tolist() == [0, 10]
+    assert committed.captures.missed_count < 10  # Only those since its last plan.
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", ["wipe_disk", "corrupt_disk"])
+def test_the_checker_reports_a_stored_capture_that_is_missed_or_skipped(monkeypatch, kind):
+    monkeypatch.setattr(CaptureLog, "write_outcomes", lambda *_: True)
+    cluster = run_with_unreported_captures(monkeypatch, build_job(policy="none"), kind)
+    assert get_violation_codes(cluster) == {"capture-dropped"}
+
+
+def test_the_capture_log_survives_a_restart_and_ignores_a_corrupt_file(tmp_path):
+    path, outcomes = tmp_path / "cameras" / "0", CaptureOutcomes([(3, 7)], [(7, 9)])
+    assert CaptureLogFile(path, is_durable=True).write_outcomes(outcomes)
+    assert CaptureLogFile(path, is_durable=True).outcomes == outcomes
+    path.write_bytes(path.read_bytes()[:-1] + b"\x0a")
+    assert CaptureLogFile(path, is_durable=True).outcomes == CaptureOutcomes([], [])
 
 
 def test_a_report_with_too_many_ranges_covers_only_the_first_captures():
@@ -187,14 +238,14 @@ def evict_unreported_captures(patch):
 
 def capture_other_pixels(patch):
     @wrap_function(patch, Camera, "__init__")
-    def initialize(original, self, schedule, satellite, render_tiles, read_faults):
+    def initialize(original, self, schedule, satellite, render_tiles, *arguments):
         def render_other_tiles(tile_ids):
             records = render_tiles(tile_ids)
             records[:, 0] += 1
             get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
             return records
 
-        original(self, schedule, satellite, render_other_tiles, read_faults)
+        original(self, schedule, satellite, render_other_tiles, *arguments)
 
 
 EXPECTED_CODES = {

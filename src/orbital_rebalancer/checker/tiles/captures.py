@@ -5,11 +5,12 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, Ranges
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Ranges
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.events import History
 from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S, EpochTree
 from orbital_rebalancer.checker.log.commit_log import LogReplay
+from orbital_rebalancer.checker.summary.fault_counts import list_fault_entries
 from orbital_rebalancer.checker.tiles.tile_set import (
     TileSet,
     count_tiles,
@@ -18,6 +19,7 @@ from orbital_rebalancer.checker.tiles.tile_set import (
 )
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.captures import CaptureRecord, CaptureReport
+from orbital_rebalancer.records.facts import ScheduledFault
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.scenario.faults import (
@@ -26,8 +28,13 @@ from orbital_rebalancer.scenario.faults import (
     PROCESS_FAULT_KINDS,
 )
 
+FIRST_CAPTURE_LOG_FORMAT_VERSION = 9
+"""In a run that began earlier, a report omits the stored captures that the store has lost."""
 
-def _find_missable(times_s: FloatArray, faults: Iterable[FaultInjected]) -> BoolArray:
+
+def _find_missable(
+    times_s: FloatArray, faults: Iterable[FaultInjected | ScheduledFault], has_capture_log: bool
+) -> BoolArray:
     """Return the captures that one of faults has prevented, or may have destroyed."""
     is_missable = np.zeros(len(times_s), bool)
     for fault in faults:
@@ -35,8 +42,58 @@ def _find_missable(times_s: FloatArray, faults: Iterable[FaultInjected]) -> Bool
             is_instant = fault.kind in (*OLD_COPY_FAULT_KINDS, "wipe_live_disk")
             end_s = fault.time_s + (0.0 if is_instant else fault.duration_s)
             start_s = fault.time_s if fault.kind in ("crash", "pause", "full_disk") else -np.inf
+            if has_capture_log and fault.kind in (*OLD_COPY_FAULT_KINDS, "corrupt_disk"):
+                start_s = fault.time_s - is_instant * fault.duration_s
             is_missable |= (start_s <= times_s) & (times_s < end_s)
     return is_missable
+
+
+def _find_contained(ranges: Ranges, tile_ids: IntArray) -> BoolArray:
+    bounds = np.ravel(TileSet(ranges).list_ranges())
+    return np.asarray(bounds.searchsorted(tile_ids, "right") % 2 == 1)
+
+
+class StoredCaptures:
+    """The captures that one satellite's history shows as stored, whatever became of them."""
+
+    def __init__(self, scheduled: Ranges) -> None:
+        self._scheduled = TileSet(scheduled)
+        self._all = TileSet()
+        self._confirmed: Ranges = []
+        self._pending: Ranges = []
+        """A restart may come between their sync and the satellite's note of it."""
+        self._spans: dict[int, slice] = {}
+        """By epoch, the part of _confirmed that precedes its first debit."""
+        self._first_index = 0
+        self.destroyed = TileSet()
+        """Those that a disk fault has removed from the store, and that it has not stored again."""
+
+    def add_tiles(self, ranges: Ranges) -> None:
+        self._pending += (captures := self._scheduled.find_present(ranges))
+        self._all.add(captures)
+        self.destroyed.remove(ranges)
+
+    def add_debit(self, epoch: int) -> None:
+        self.confirm_tiles()
+        self._spans.setdefault(epoch, slice(self._first_index, len(self._confirmed)))
+
+    def confirm_tiles(self) -> None:
+        self._confirmed += self._pending
+        self._pending = []
+
+    def add_recovery(self, destroyed: Ranges, follows_lost_file: bool) -> None:
+        """If follows_lost_file, the host's directory is an older copy, and so is that note."""
+        self._pending = []
+        if follows_lost_file:
+            self._first_index, self._spans = len(self._confirmed), {}
+        self.destroyed.add(self._scheduled.find_present(destroyed))
+
+    def list_all_tiles(self) -> Ranges:
+        return TileSet(self._all.list_ranges() + self.destroyed.list_ranges()).list_ranges()
+
+    def list_earlier_tiles(self, epoch: int) -> Ranges:
+        """Return those that the report of epoch must name, if it covers their numbers."""
+        return self._confirmed[self._spans.get(epoch, slice(0))]
 
 
 class CaptureCheck:
@@ -46,9 +103,12 @@ class CaptureCheck:
         self, record: CaptureRecord, log: LogReplay, history: History, tree: EpochTree
     ) -> None:
         self._log, self._history = log, history
-        self._faults: dict[int, set[FaultInjected]] = defaultdict(set)
+        self._faults: dict[int, set[FaultInjected | ScheduledFault]] = defaultdict(set)
         """By target."""
-        for fault in history.list_events(FaultInjected):
+        self.has_capture_log = log.genesis.format_version >= FIRST_CAPTURE_LOG_FORMAT_VERSION
+        faults: list[FaultInjected | ScheduledFault] = [*history.list_events(FaultInjected)]
+        faults += (fault for entry in list_fault_entries(log) for fault in entry.scheduled)
+        for fault in faults:
             for target in fault.targets:
                 self._faults[target].add(fault)
         deadlines_s = (epoch.plans[-1].schedule.deadline_s for epoch in log.epochs)
@@ -66,16 +126,37 @@ class CaptureCheck:
         bounds = self._firsts[satellite].tolist(), self._stops[satellite].tolist()
         return list(zip(*bounds, strict=True))
 
+    def build_stored_captures(self, satellite: int) -> StoredCaptures:
+        return StoredCaptures(self._list_scheduled_tiles(satellite))
+
+    def _sort_tiles(self, satellite: int) -> IntArray:
+        """Return the satellite's scheduled tile ids by their numbers."""
+        scheduled = self._list_scheduled_tiles(satellite)
+        tile_ids = np.concatenate([np.arange(*bounds) for bounds in scheduled])
+        return np.asarray(tile_ids[self._record.schedule.times_s[tile_ids].argsort(kind="stable")])
+
+    def count_uncovered_tiles(self, satellite: int, ranges: Ranges, epoch: int) -> int:
+        """Count the satellite's captures in ranges that the chain before epoch does not cover."""
+        numbers = (
+            report.stop_number
+            for commit, report in reversed(self._reports[satellite])
+            if self._tree.is_ancestor(commit.epoch, self._tree.parents[epoch])
+        )
+        return int(_find_contained(ranges, self._sort_tiles(satellite)[next(numbers, 0) :]).sum())
+
     def find_future_tiles(self, ranges: Ranges, time_s: float) -> Ranges:
         """Return those of ranges that have a tile whose capture follows time_s."""
         times_s = self._record.schedule.times_s
         return [(first, stop) for first, stop in ranges if (times_s[first:stop] > time_s).any()]
 
-    def list_unreported_tiles(self, satellite: int) -> TileSet:
-        """Return the satellite's scheduled tiles that no commit of any fork has."""
-        tiles = TileSet(self._list_scheduled_tiles(satellite))
-        tiles.remove(bounds for _, report in self._reports[satellite] for bounds in report.tiles)
-        return tiles
+    def find_unreported_tiles(self, satellite: int, ranges: Ranges, epoch: int) -> Ranges:
+        """Return the satellite's captures in ranges that no fork has committed before epoch."""
+        tiles = TileSet(TileSet(self._list_scheduled_tiles(satellite)).find_present(ranges))
+        for commit, report in self._reports[satellite]:
+            if commit.epoch >= epoch or not tiles.list_ranges():
+                break
+            tiles.remove(report.tiles)
+        return tiles.list_ranges()
 
     def _find_report_time(self, commit: Commit, satellite: int) -> float:
         """Return the end of the satellite's last REDUCE hop in the epoch of commit."""
@@ -121,15 +202,18 @@ class CaptureCheck:
         )
 
     def check_reports(
-        self, satellite: int, skip_epochs: set[int], has_faults: bool, findings: Findings
+        self,
+        satellite: int,
+        skip_epochs: set[int],
+        has_faults: bool,
+        stored: StoredCaptures,
+        findings: Findings,
     ) -> None:
         """The reports of a fork must cover disjoint numbers, so no tile gets two first owners.
 
-        skip_epochs are those in which the store was full, or was found damaged.
+        skip_epochs are those in which the store was full. See Custody.
         """
-        scheduled = self._list_scheduled_tiles(satellite)
-        tile_ids = np.concatenate([np.arange(*bounds) for bounds in scheduled])
-        tile_ids = tile_ids[self._record.schedule.times_s[tile_ids].argsort(kind="stable")]
+        tile_ids = self._sort_tiles(satellite)
         times_s, reports = self._record.schedule.times_s[tile_ids], self._reports[satellite]
         for (commit, (_, stop_number, tiles, missed_count)), first_number in zip(
             reports, self._list_first_numbers(satellite), strict=True
@@ -142,18 +226,25 @@ class CaptureCheck:
             subject = f"epoch {commit.epoch}: satellite {satellite}"
             report_s = self._find_report_time(commit, satellite)
             is_explained = min(skipped_count, missed_count) >= 0
+            is_in_gap = False
             if skipped_count or missed_count:
-                numbers, bounds = (
-                    slice(first_number, stop_number),
-                    np.ravel(TileSet(tiles).list_ranges()),
-                )
-                absent_s = times_s[numbers][
-                    bounds.searchsorted(tile_ids[numbers], "right") % 2 == 0
-                ]
+                covered_ids = tile_ids[first_number:stop_number]
+                absent_ids = covered_ids[~_find_contained(tiles, covered_ids)]
+                absent_s = self._record.schedule.times_s[absent_ids]
                 faults = (fault for fault in self._faults[satellite] if fault.time_s <= report_s)
-                may_miss = _find_missable(absent_s, faults)
-                may_miss |= has_faults and self._history.has_gap_between(0, commit.epoch)
+                may_miss = _find_missable(absent_s, faults, self.has_capture_log)
                 may_skip = self._find_skippable(satellite, absent_s, commit.epoch, skip_epochs)
+                # A gap may hide a fault that the log lacks too.
+                is_in_gap = is_explained and has_faults and bool(missed_count > may_miss.sum())
+                is_in_gap &= self._history.has_gap_between(0, commit.epoch)
+                if self.has_capture_log:
+                    was_stored = _find_contained(
+                        stored.list_earlier_tiles(commit.epoch), absent_ids
+                    )
+                    may_miss &= ~was_stored
+                    is_in_gap &= not was_stored.any()
+                    # Only the tiles that the archive will restore take a stored capture's room.
+                    may_skip &= ~was_stored | self._log.genesis.has_archive
                 is_explained &= missed_count <= may_miss.sum() and skipped_count <= may_skip.sum()
                 is_explained &= bool((may_miss | may_skip).all())
             if is_repeated or find_repeated(tiles) or stop_number <= first_number:
@@ -164,7 +255,8 @@ class CaptureCheck:
                 findings.add_violation("capture-unscheduled", message)
             elif not is_explained:
                 message = f"{subject} skips {skipped_count} and misses {missed_count} captures"
-                findings.add_violation("capture-dropped", f"{message} without a cause")
+                message += " without a cause"
+                findings.add_missing_evidence("capture-dropped", message, is_in_gap)
             if not commit.reported[satellite]:
                 message = f"{subject} has captures in the commit, but no report"
                 findings.add_violation("unreported-knowledge", message)

@@ -57,10 +57,13 @@ class Custody:
         self._satellite, self._max_tile_count, self._findings = satellite, max_tile_count, findings
         self._log, ownership, self._history, self._leases, self._has_faults = context[:5]
         self._is_preinstalled, self._captures = context.is_preinstalled, context.captures
-        self._unreported = self._captures and self._captures.list_unreported_tiles(satellite)
         self._has_skips = self._captures and self._captures.has_skipped_captures(satellite)
+        self._stored = self._captures and self._captures.build_stored_captures(satellite)
         self._skip_epochs: set[int] = set()
-        """The epochs in which the store had no room for a capture, or was found damaged."""
+        """The epochs in which the store had no room for a capture.
+
+        Before FIRST_CAPTURE_LOG_FORMAT_VERSION, also those in which it was found damaged.
+        """
         self._was_disturbed = False
         """Whether its disk was ever damaged, or its history has had a gap."""
         self._ownership, self._owned = ownership, ownership.tiles[satellite]
@@ -103,6 +106,8 @@ class Custody:
                     self._epoch, self._debited_epoch = max(self._epoch, event.epoch), event.epoch
                     debits.append(event)
                     self._note_full_store()
+                    if self._stored:
+                        self._stored.add_debit(event.epoch)
                 elif type(event) is LoadDebited:
                     debits.append(event)
                 else:
@@ -112,10 +117,12 @@ class Custody:
 
     def check_commits(self) -> None:
         """Check the commits that rest on the replayed events."""
-        if self._captures:
-            excuses = self._skip_epochs, self._has_faults
-            self._captures.check_reports(self._satellite, *excuses, self._findings)
+        if self._captures and self._stored:
+            replayed = self._skip_epochs, self._has_faults, self._stored
+            self._captures.check_reports(self._satellite, *replayed, self._findings)
         for epoch, change in self._owned.changes:
+            if self._stored and change.captured:  # A report also names the lost captures.
+                self._receipts[epoch].add(self._ever_missing.find_present(change.captured))
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),
                 ("unexplained-loss-report", change.lost, self._ever_missing, "reports a loss of"),
@@ -198,6 +205,8 @@ class Custody:
             require_empty(repeated, "stored-twice", event.epoch, "stored a second copy of")
             self._journal_byte_count = event.journal_byte_count
             self._held.add(event.ranges)
+            if self._stored:
+                self._stored.add_tiles(event.ranges)
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
             self._possibly_rolled_back.remove(event.ranges)
@@ -213,6 +222,8 @@ class Custody:
             absent = self._held.find_absent(event.ranges)
             require_empty(absent, "receipt-before-sync", event.epoch, "receipted unsynced")
             self._receipts[event.epoch].add(event.ranges)
+            if self._stored:
+                self._stored.confirm_tiles()
         elif type(event) is Deleted:
             self._apply_deletion(event)
         elif type(event) is Recovered:
@@ -222,13 +233,17 @@ class Custody:
             self._has_frozen_weights &= event.kind != "wipe_disk"
 
     def _note_full_store(self) -> None:
-        """The missing tiles of the debited plan's chain keep their storage."""
+        """The missing tiles of the debited plan's chain keep their storage, as lost captures do."""
         if self._has_skips and 0 < self._debited_epoch <= len(self._log.epochs):
             owned = self._owned.seek_commit(self._ownership.tree.parents[self._debited_epoch])
-            held = self._held.list_ranges()
-            tile_count = count_tiles(held) + count_tiles(
-                self._held.find_absent(owned.list_ranges())
-            )
+            reserved = TileSet(self._held.list_ranges() + owned.list_ranges())
+            tile_count = count_tiles(reserved.list_ranges())
+            if self._captures and self._stored:
+                removed = reserved.find_absent(self._stored.list_all_tiles())
+                if tile_count + 1 <= self._max_tile_count < tile_count + count_tiles(removed) + 1:
+                    tile_count += self._captures.count_uncovered_tiles(
+                        self._satellite, removed, self._debited_epoch
+                    )
             if tile_count + 1 > self._max_tile_count:
                 self._skip_epochs.add(self._debited_epoch)
 
@@ -261,8 +276,8 @@ class Custody:
             absent = self._held.find_absent(ranges)
             self._require_empty(absent, "deleted-absent-tile", epoch, "deleted without holding")
         self._held.remove(ranges)
-        if self._unreported and not self._was_disturbed:
-            evicted = self._unreported.find_present(ranges)
+        if self._captures and not self._was_disturbed:
+            evicted = self._captures.find_unreported_tiles(self._satellite, ranges, epoch)
             self._require_empty(evicted, "deleted-owned-tile", epoch, "deleted its unreported")
         if not self._log.genesis.has_archive:
             self._check_last_copies(ranges)
@@ -354,6 +369,11 @@ class Custody:
                 later_tiles.add([*change.received, *change.returned])
         return not later_tiles.find_absent(lost)
 
+    def _list_later_captures(self, recorded: Ranges) -> Ranges:
+        """Return recorded and the captures of later commits, whose Stored events a gap may hide."""
+        changes = (change for epoch, change in self._owned.changes if epoch >= self._epoch)
+        return TileSet(recorded + [row for item in changes for row in item.captured]).list_ranges()
+
     def _apply_recovery(self, event: Recovered) -> None:
         previous, self._held = self._held.list_ranges(), TileSet(event.ranges)
         absent = self._held.find_absent(self._collect_required().list_ranges())
@@ -362,8 +382,18 @@ class Custody:
         has_evidence = self._shows_damage(event)
         # A segment that was set aside as unreadable can return after its storage was reused.
         self._was_disturbed |= has_evidence or count_tiles(event.ranges) > self._max_tile_count
-        if self._is_damaged or has_evidence:
-            self._skip_epochs.add(self._epoch)
+        destroyed: Ranges = []
+        if self._captures and self._stored:
+            is_damaged = self._is_damaged or has_evidence
+            if is_damaged and not self._captures.has_capture_log:
+                self._skip_epochs.add(self._epoch)
+            if self._follows_lost_file or (self._follows_gap and (is_damaged or self._has_faults)):
+                destroyed = self._held.find_absent(self._list_later_captures(previous))
+            elif is_damaged:
+                destroyed = self._held.find_absent(previous)
+            self._stored.add_recovery(destroyed, self._follows_lost_file)
+            self._stored.destroyed.remove(event.ranges)
+            destroyed = self._stored.destroyed.list_ranges()
         self._note_full_store()
         if self._follows_gap and (self._is_damaged or has_evidence):
             for epoch, change in self._owned.changes:  # the gap may hide their Stored events
@@ -384,6 +414,6 @@ class Custody:
             is_in_gap = (self._has_faults or has_evidence) and self._follows_gap
             is_in_gap |= self._follows_lost_file  # the whole directory is then an older copy
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)
-        self._missing = TileSet(absent)
-        self._ever_missing.add(absent)
+        self._missing = TileSet(absent + destroyed)
+        self._ever_missing.add(absent + destroyed)
         self._is_damaged = self._follows_gap = self._follows_lost_file = False

@@ -4,9 +4,12 @@ A satellite acts only when a plan reaches it, so it then stores the captures sin
 It owns a tile from the sync on. It keeps every capture whose number its plan does not cover yet,
 and repeats it in every report, so neither a lost report nor an abandoned fork loses a tile.
 A report gives no chain more tiles than the store can hold, so every missing tile can be restored.
+It also names the stored captures that the store has lost. The next report lists them as lost, so
+they return from a copy or from the archive like any other tile.
 """
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,6 +19,7 @@ from orbital_rebalancer.base.ranges import (
     count_tiles,
     intersect_ranges,
     merge_ranges,
+    subtract_ranges,
 )
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, StageTiles, SyncTiles
@@ -24,8 +28,25 @@ from orbital_rebalancer.records.tiles import list_id_runs
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 
 BLINDING_FAULT_KINDS = (*PROCESS_FAULT_KINDS, "full_disk", "wipe_live_disk", "stale_live_disk")
-DAMAGING_FAULT_KINDS = ("corrupt_disk", *OLD_COPY_FAULT_KINDS)
-"""Kinds that can destroy a stored capture of any age."""
+
+
+class CaptureOutcomes(NamedTuple):
+    """The ids of the captures that a satellite has ever stored, and of those that did not fit."""
+
+    stored: Ranges
+    skipped: Ranges
+
+
+class CaptureLog:
+    """Keeps CaptureOutcomes outside the store, so that they survive the loss of the tiles."""
+
+    def __init__(self) -> None:
+        self.outcomes = CaptureOutcomes([], [])
+
+    def write_outcomes(self, outcomes: CaptureOutcomes) -> bool:
+        """Return whether outcomes are durable."""
+        self.outcomes = outcomes
+        return True
 
 
 class Camera:
@@ -37,7 +58,9 @@ class Camera:
         satellite: int,
         render_tiles: Callable[[IntArray], ByteArray],
         read_faults: Callable[[], Iterable[Fault]],
+        log: CaptureLog | None = None,
     ) -> None:
+        self._log = log or CaptureLog()
         counts = schedule.label_counts
         stops = counts.T.cumsum()[satellite :: len(counts)]
         tile_ids = expand_ranges(stops - counts[satellite], counts[satellite])
@@ -58,6 +81,10 @@ class Camera:
         numbers = np.array([first_number, len(self._keys) if stop_number is None else stop_number])
         bounds = self._keys.searchsorted(self._class_keys[:, None] + numbers)
         return merge_ranges(map(tuple, (bounds + self._id_offsets[:, None]).tolist()))
+
+    def list_stored_tiles(self, first_number: int) -> Ranges:
+        """Return the captures from first_number on that were stored, even if they are lost."""
+        return intersect_ranges(self.list_tiles(first_number), self._log.outcomes.stored)
 
     def list_newest_tiles(self, first_number: int, held: Ranges, count: int) -> Ranges:
         """Return the last count captures in held, among those from first_number on."""
@@ -86,31 +113,54 @@ class Camera:
         numbers = slice(first_number, self.count_due_captures(time_s))
         held = yield GetHeldRanges()
         tile_ids = self._tile_ids[numbers]
-        tile_ids = tile_ids[~self._find_missed(numbers, time_s) & ~contains_tiles(held, tile_ids)]
-        free_count = max(min(capacity - count_tiles(held), len(tile_ids)), 0)
-        if not (ranges := list_id_runs(np.sort(tile_ids[: int(free_count)]))):
-            return True
-        for first, stop in ranges:
-            records = self._render_tiles(np.arange(first, stop))
-            if not (yield StageTiles(epoch, first, records, time_s, capacity)):
-                break
-        yield SyncTiles(time_s, None)
-        return count_tiles(intersect_ranges(ranges, (yield GetHeldRanges()))) == int(free_count)
+        is_decided = contains_tiles(merge_ranges(held + self._log.outcomes.skipped), tile_ids)
+        tile_ids = tile_ids[~self._find_missed(numbers, time_s) & ~is_decided]
+        free_count = int(max(min(capacity - count_tiles(held), len(tile_ids)), 0))
+        if ranges := list_id_runs(np.sort(tile_ids[:free_count])):
+            for first, stop in ranges:
+                records = self._render_tiles(np.arange(first, stop))
+                if not (yield StageTiles(epoch, first, records, time_s, capacity)):
+                    break
+            yield SyncTiles(time_s, None)
+            held = yield GetHeldRanges()
+        is_stored = not subtract_ranges(ranges, held)
+        skipped = list_id_runs(np.sort(tile_ids[free_count:])) if is_stored else []
+        return self._log_outcomes(held, skipped) and is_stored
+
+    def _log_outcomes(self, held: Ranges, skipped: Ranges) -> bool:
+        """Return whether the log has the captures in held as stored, and skipped."""
+        known = self._log.outcomes
+        stored = merge_ranges(known.stored + intersect_ranges(self.list_tiles(0), held))
+        skipped = subtract_ranges(merge_ranges(known.skipped + skipped), stored)
+        outcomes = CaptureOutcomes(stored, skipped)
+        return outcomes == known or self._log.write_outcomes(outcomes)
+
+    def count_destroyed_tiles(
+        self, first_number: int, retry_number: int, held: Ranges, time_s: float
+    ) -> int:
+        """Count the stored captures from first_number on that store_tiles will not store again.
+
+        retry_number is the first_number of that call.
+        """
+        if not (absent := subtract_ranges(self.list_stored_tiles(first_number), held)):
+            return 0
+        numbers = slice(retry_number, self.count_due_captures(time_s))
+        retried_ids = self._tile_ids[numbers][~self._find_missed(numbers, time_s)]
+        return count_tiles(absent) - int(contains_tiles(absent, retried_ids).sum())
 
     def build_report(
-        self, first_number: int, stop_number: int, held: Ranges, time_s: float
+        self, first_number: int, stop_number: int, stored: Ranges, time_s: float
     ) -> CaptureReport | None:
         """Report the captures in [first_number, stop_number), or as many of the first as fit."""
         if stop_number <= first_number:
             return None
-        tiles = intersect_ranges(self.list_tiles(first_number, stop_number), held)
+        tiles = intersect_ranges(self.list_tiles(first_number, stop_number), stored)
         if len(tiles) > self._max_range_count:
-            return self.build_report(first_number, (first_number + stop_number) // 2, held, time_s)
+            stop_number = (first_number + stop_number) // 2
+            return self.build_report(first_number, stop_number, stored, time_s)
         numbers = slice(first_number, stop_number)
-        is_absent = ~contains_tiles(tiles, self._tile_ids[numbers])
-        is_missed = self._find_missed(numbers, time_s)
-        for fault in self._read_faults():
-            if fault.kind in DAMAGING_FAULT_KINDS and fault.time_s <= time_s:
-                is_missed |= self._times_s[numbers] < fault.time_s  # if it has damaged the tile
-        missed_count = int((is_missed & is_absent).sum())
+        outcomes = self._log.outcomes
+        decided = merge_ranges(tiles + outcomes.stored + outcomes.skipped)
+        is_undecided = ~contains_tiles(decided, self._tile_ids[numbers])
+        missed_count = int((self._find_missed(numbers, time_s) & is_undecided).sum())
         return CaptureReport(self._satellite, stop_number, tiles, missed_count)

@@ -554,8 +554,11 @@ class SatelliteMachine:
         assert self._account is not None, "the plan is debited"
         first_number = max(self._account.capture_count, self._tiles.capture_count)
         if first_number < (count := camera.count_due_captures(time_s)):
-            missing = subtract_ranges(self._tiles.owned, (yield GetHeldRanges()))
-            capacity = self._config.max_tile_count - count_tiles(missing)
+            tiles, held = self._tiles, (yield GetHeldRanges())
+            capacity = self._config.max_tile_count - count_tiles(subtract_ranges(tiles.owned, held))
+            capacity -= camera.count_destroyed_tiles(
+                tiles.capture_count, first_number, held, time_s
+            )
             if (yield from camera.store_tiles(first_number, self.tag.epoch, time_s, capacity)):
                 yield from self._save_account(replace(self._account, capture_count=count), time_s)
 
@@ -563,6 +566,12 @@ class SatelliteMachine:
         """Return the ids of all captures that the plan's chain does not cover."""
         camera = self._config.camera
         return camera.list_tiles(self._tiles.capture_count) if camera else []
+
+    def _add_lost_captures(self, held: Ranges) -> Ranges:
+        """Return held with the captures that were stored, and that the chain does not cover."""
+        if (camera := self._config.camera) is None:
+            return held
+        return merge_ranges(held + camera.list_stored_tiles(self._tiles.capture_count))
 
     def _list_excess_captures(self, execution: Execution) -> Effects[Ranges]:
         """Return the newest captures that occupy the storage of the chain's missing tiles.
@@ -573,7 +582,7 @@ class SatelliteMachine:
         config, tiles = self._config, execution.tiles
         if config.camera is None or not config.has_archive:
             return []
-        held = yield GetHeldRanges()
+        held = self._add_lost_captures((yield GetHeldRanges()))
         buffer = drop_settled((yield GetTransferBuffer()), execution.part.receipt_requests)
         added = merge_ranges(
             [receipt[2:] for receipt in buffer.received] + self._list_new_captures()
@@ -716,10 +725,11 @@ class SatelliteMachine:
         reclaimed = intersect_ranges(reclaimable, pinned) if reclaimable else []
         captures = None
         if is_pinned or not excess:
-            kept = subtract_ranges(held, excess) if excess else held
+            stored = self._add_lost_captures(held)
+            kept = subtract_ranges(stored, excess) if excess else stored
             captures = self._report_captures(kept, execution.plan.time_s)
         if captures:
-            tiles = tiles + captures.tiles
+            tiles = tiles + intersect_ranges(captures.tiles, held)
         if tiles or reclaimed:
             yield Record(ReceiptIssued(satellite, result.epoch, merge_ranges(tiles + reclaimed)))
         previous, contribution = execution.previous_account, result.contribution

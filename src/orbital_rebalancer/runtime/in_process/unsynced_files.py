@@ -44,7 +44,7 @@ def sync_marked_files(directory: RunDirectory) -> None:
             "the satellites' stores, and the machine has restarted or is another one. Repeat the "
             "run in a new directory. It will give the same result."
         )
-    for root in (directory.satellites, directory.history):
+    for root in (directory.satellites, directory.cameras, directory.history):
         for parent, _, names in os.walk(root):
             for name in (*names, ""):
                 sync_path(Path(parent, name))

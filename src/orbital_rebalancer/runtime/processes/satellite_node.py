@@ -23,6 +23,7 @@ from orbital_rebalancer.records.history import (
 )
 from orbital_rebalancer.runtime.faults.camera_file import read_camera_faults
 from orbital_rebalancer.runtime.faults.volatile_file import read_volatile_state
+from orbital_rebalancer.runtime.files.capture_log_file import CaptureLogFile
 from orbital_rebalancer.runtime.files.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile
@@ -57,8 +58,9 @@ class SatelliteNode:
         # The copy would undo a scheduled fault that replaces the journal by an older one.
         self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
         read_faults = partial(read_camera_faults, host.directory, satellite)
+        capture_log = CaptureLogFile(host.directory.cameras / str(satellite), self.SYNCS_GAUGE)
         config = replace(
-            job.build_satellite_config(satellite, read_contact, read_faults),
+            job.build_satellite_config(satellite, read_contact, read_faults, capture_log),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
         )
         state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))

@@ -1,0 +1,40 @@
+"""A satellite's CaptureLog on the host's disk."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from orbital_rebalancer.base.files import replace_file, sync_path
+from orbital_rebalancer.protocol.satellite.capture import CaptureLog, CaptureOutcomes
+
+DIGEST_BYTE_COUNT = 8
+
+
+class CaptureLogFile(CaptureLog):
+    """An absent or corrupt file counts as empty. The next write adds the captures in the store."""
+
+    def __init__(self, path: Path, is_durable: bool) -> None:
+        super().__init__()
+        self._path, self._is_durable = path, is_durable
+        with contextlib.suppress(OSError):
+            content = path.read_bytes()
+            digest, payload = content[:DIGEST_BYTE_COUNT], content[DIGEST_BYTE_COUNT:]
+            if digest == xxh3_64_digest(payload):
+                self.outcomes = msgspec.msgpack.decode(payload, type=CaptureOutcomes)
+
+    def write_outcomes(self, outcomes: CaptureOutcomes) -> bool:
+        payload, directory = msgspec.msgpack.encode(outcomes), self._path.parent
+        try:
+            is_new = not self._path.exists()
+            directory.mkdir(exist_ok=True)
+            with replace_file(self._path, self._is_durable) as temporary_path:
+                temporary_path.write_bytes(xxh3_64_digest(payload) + payload)
+            if self._is_durable:
+                sync_path(directory)
+                if is_new:
+                    sync_path(directory.parent)
+        except OSError:
+            return False
+        return super().write_outcomes(outcomes)
