@@ -7,18 +7,18 @@ import signal
 import subprocess
 
 import pandas
-import psutil
 import pytest
 from PIL import Image
 from support.commands import (
     COMMAND,
     QUICK_OPTIONS,
-    is_alive,
     run_command,
     run_json_command,
     start_command,
     wait_until,
 )
+from support.launchers import build_hook_environment
+from support.processes import list_descendants, wait_for_process_exits
 
 from orbital_rebalancer.jobs.preview.estimates import BASE_DISK_BYTES
 from orbital_rebalancer.records.references import REFERENCE_BYTES
@@ -150,15 +150,16 @@ def test_progress_is_live_on_a_terminal(tmp_path):
 
 
 def test_interrupted_run_leaves_no_process_and_resumes(tmp_path):
-    options = ["--set", "training.target_accuracy=0.55"]
-    with start_command("run", *options, "--output", tmp_path / "a") as process:
+    options = ["--set", "training.target_accuracy=0.55", "--output", tmp_path / "a"]
+    environment = build_hook_environment(tmp_path) | {"BLOCKED_COMMIT_EPOCH": "3"}
+    with start_command("run", *options, environment=environment) as process:
         wait_until(lambda: read_progress(tmp_path / "a") or process.poll() is not None)
-        children = psutil.Process(process.pid).children(recursive=True)
+        children = list_descendants(process.pid)
         assert read_status(tmp_path / "a")["state"] == "running"
         process.send_signal(signal.SIGINT)
     assert process.returncode == 130
     assert len(children) > 16
-    wait_until(lambda: not any(map(is_alive, children)))
+    wait_for_process_exits(children)
     assert read_status(tmp_path / "a")["state"] == "stopped"
     assert run_json_command("resume", tmp_path / "a", "--check")["violations"] == []
 

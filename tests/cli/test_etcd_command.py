@@ -4,9 +4,9 @@ import subprocess
 import sys
 from contextlib import ExitStack, closing
 
-import psutil
 import pytest
-from support.etcd import SECRET, read_payloads, require_etcd, wait_until
+from support.etcd import SECRET, read_payloads, require_etcd
+from support.processes import list_descendants, wait_for_process_exits
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.etcd import run_etcd
@@ -16,13 +16,6 @@ from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, derive_credentials
 
 COMMAND = [sys.executable, "-c", "from orbital_rebalancer.cli.main import main; main()", "etcd"]
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @pytest.mark.processes
@@ -43,13 +36,13 @@ def test_one_command_per_member_serves_a_log_and_leaves_no_orphan(tmp_path):
         with closing(EtcdLog(endpoints, "run", credentials)) as log:
             log.append(log.acquire_term(0, "a"), 0, b"entry")
             assert read_payloads(log) == [b"entry"]
-        children = [c for p in processes for c in psutil.Process(p.pid).children(recursive=True)]
+        children = [child for process in processes for child in list_descendants(process.pid)]
         assert len(children) == 6
         processes[0].terminate()
         processes[1].kill()
         processes[2].kill()
         assert processes[0].wait() == 0
-        wait_until(lambda: all(map(has_exited, children)))
+        wait_for_process_exits(children)
 
 
 @pytest.mark.parametrize(

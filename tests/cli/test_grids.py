@@ -1,9 +1,10 @@
 import shutil
 
 import pandas
-import psutil
 import pytest
-from support.commands import QUICK_OPTIONS, is_alive, run_json_command, start_command, wait_until
+from support.commands import QUICK_OPTIONS, run_json_command, start_command, wait_until
+from support.launchers import build_hook_environment
+from support.processes import list_descendants, wait_for_process_exits
 
 from orbital_rebalancer.results.status import read_status
 from orbital_rebalancer.scenario.loader import BUILTIN_SCENARIO_PATH
@@ -16,15 +17,17 @@ def get_result_times(directory):
 
 
 @pytest.mark.parametrize(("engine", "min_count"), [("processes", 17), ("in-process", 2)])
-def test_killed_sweep_leaves_no_process_and_resumes(tmp_path, engine, min_count):
+def test_killed_sweep_leaves_no_process_and_resumes(tmp_path, tmp_path_factory, engine, min_count):
     arguments = ["sweep", *QUICK_OPTIONS, "--vary", "seed=1,2", "--jobs", 1, "--output", tmp_path]
     arguments += ["--engine", engine]
-    with start_command(*arguments) as process:
+    environment = build_hook_environment(tmp_path_factory.mktemp("hooks"))
+    environment["BLOCKING_PATTERN"] = f"{tmp_path}/runs/*/result.json"
+    with start_command(*arguments, environment=environment) as process:
         wait_until(lambda: get_result_times(tmp_path) or process.poll() is not None)
-        wait_until(lambda: len(psutil.Process(process.pid).children(recursive=True)) >= min_count)
-        children = psutil.Process(process.pid).children(recursive=True)
+        wait_until(lambda: len(list_descendants(process.pid)) >= min_count)
+        children = list_descendants(process.pid)
         process.kill()
-    wait_until(lambda: not any(map(is_alive, children)))
+    wait_for_process_exits(children)
     assert read_status(tmp_path)["status_counts"] == {"reached": 1, "pending": 1}
     first_times = get_result_times(tmp_path)
 

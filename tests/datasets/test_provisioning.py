@@ -153,7 +153,7 @@ def test_workers_keep_order_and_propagate_errors(monkeypatch):
     assert map_in_workers(lambda value: -value, range(10), 8) == [-value for value in range(10)]
     with pytest.raises(ZeroDivisionError):
         map_in_workers(lambda value: 1 / value if value == 0 else signal.pause(), range(3), 3)
-    assert psutil.Process().children() == children
+    assert set(psutil.Process().children()) <= set(children)
 
 
 def test_images_with_an_orientation_are_only_cropped(

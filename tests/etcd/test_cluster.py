@@ -7,6 +7,7 @@ import signal
 import subprocess
 from contextlib import ExitStack, closing
 
+import psutil
 import pytest
 from support.etcd import (
     SECRET,
@@ -17,6 +18,7 @@ from support.etcd import (
     require_etcd,
     wait_until,
 )
+from support.processes import suspend_processes
 
 from orbital_rebalancer.base.processes.child_process import start_child
 from orbital_rebalancer.etcd.wal import read_log_position
@@ -41,22 +43,20 @@ def get_data_directory(cluster, index):
     return cluster.config.get_member_directory(index) / "data"
 
 
-def signal_members(cluster, indices, signal_number):
-    for index in indices:
-        os.kill(cluster.get_status(index).process_id, signal_number)
+def find_member_process_id(cluster, index):
+    """A supervisor may not answer a request for its status, or have no process yet."""
+    return wait_until(lambda: (status := cluster.get_status(index)) and status.process_id)
 
 
 @pytest.mark.processes
 def test_timed_out_append_commits_and_its_retry_succeeds(cluster):
     leader = find_leader(cluster)
-    followers = {0, 1, 2} - {leader}
+    followers = [psutil.Process(find_member_process_id(cluster, i)) for i in {0, 1, 2} - {leader}]
     with open_log(cluster, [leader], timeout_s=0) as single_attempt, open_log(cluster) as log:
         log.acquire_term(0, "a")
         wait_until(lambda: is_successful(single_attempt.get_length))
-        signal_members(cluster, followers, signal.SIGSTOP)
-        with pytest.raises(LogUnavailableError):
+        with suspend_processes(followers), pytest.raises(LogUnavailableError):
             single_attempt.append(1, 0, b"unknown outcome")
-        signal_members(cluster, followers, signal.SIGCONT)
         wait_until(lambda: log.get_length() == 1)
         log.append(1, 0, b"unknown outcome")
         assert read_payloads(log) == [b"unknown outcome"]
@@ -80,10 +80,10 @@ def test_killed_leader_is_replaced_and_rejoins_under_a_new_identity(cluster):
         for index, payload in enumerate(expected):
             if index == 110:
                 assert list(get_data_directory(cluster, leader).glob("member/snap/*.snap"))
-                old_process_id = cluster.get_status(leader).process_id
+                old_process_id = find_member_process_id(cluster, leader)
                 os.kill(old_process_id, signal.SIGKILL)
             log.append(1, index, payload)
-    wait_until(lambda: cluster.get_status(leader).process_id != old_process_id)
+    wait_until(lambda: find_member_process_id(cluster, leader) != old_process_id)
     cluster.wait_until_ready()
     assert get_member_id(cluster, leader) != old_id
     with open_log(cluster, [leader]) as log:

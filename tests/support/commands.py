@@ -1,12 +1,11 @@
 """Runs the real command in a subprocess."""
 
 import json
+import os
 import subprocess
 import sys
 import time
 from pathlib import Path
-
-import psutil
 
 TEST_SCENARIO_PATH = Path(__file__).with_name("connected.toml")
 MAIN_SOURCE = f"""
@@ -34,8 +33,12 @@ def run_json_command(*arguments, **options):
     return json.loads(run_command(*arguments, "--json", **options).stdout)
 
 
-def start_command(*arguments):
-    return subprocess.Popen([*COMMAND, *map(str, arguments)], stderr=subprocess.DEVNULL)
+def start_command(*arguments, environment=None):
+    return subprocess.Popen(
+        [*COMMAND, *map(str, arguments)],
+        stderr=subprocess.DEVNULL,
+        env=os.environ | (environment or {}),
+    )
 
 
 def wait_until(condition):
@@ -43,10 +46,3 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline, "timed out"
         time.sleep(0.01)
-
-
-def is_alive(process):
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False

@@ -1,8 +1,5 @@
 """Short jobs on several hosts, and the control of their launchers."""
 
-import contextlib
-
-import psutil
 from support.commands import wait_until
 from support.etcd import SECRET
 from support.launchers import HOST_COUNT
@@ -42,9 +39,3 @@ def wait_for_exits(launchers, *exit_statuses):
 
 def wait_for_stage(launcher, text):
     wait_until(lambda: text in launcher.read_stderr() or launcher.process.poll() is not None)
-
-
-def send_signals(processes, signal_number):
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)

@@ -71,11 +71,13 @@ def run_reference(tmp_path_factory, worker_id, name, settings):
     path = directory.with_suffix(".json")
     with lock_file(directory.with_suffix(".lock")):
         if not path.exists():
-            launcher = Launcher(
-                directory, "run", SCENARIO, "--output", directory, *build_options(settings)
-            )
+            shutil.rmtree(directory, ignore_errors=True)  # Another worker's attempt has failed.
+            options = build_options(settings | {"cluster.failure_timeout_s": 30})
+            launcher = Launcher(directory, "run", SCENARIO, "--output", directory, *options)
             with contextlib.closing(launcher):
-                path.write_text(json.dumps(launcher.wait()))
+                summary = launcher.wait()
+            assert summary["unscheduled_fault_count"] == 0
+            path.write_text(json.dumps(summary))
     return json.loads(path.read_text())
 
 

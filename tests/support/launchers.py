@@ -13,7 +13,8 @@ from pathlib import Path
 import msgspec
 import psutil
 import pytest
-from support.commands import COMMAND, TIMEOUT_S, is_alive, wait_until
+from support.commands import COMMAND, TIMEOUT_S, wait_until
+from support.processes import list_descendants, list_open_paths, wait_for_process_exits
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import read_events
@@ -66,19 +67,28 @@ class Launcher:
         return self._stderr_path.read_text()
 
     def list_children(self):
-        return psutil.Process(self.process.pid).children(recursive=True)
+        return list_descendants(self.process.pid)
 
     def list_processes(self):
         return [psutil.Process(self.process.pid), *self.list_children()]
 
-    def find_child(self, relative_path):
-        """Return the child that has relative_path or a file under it open, if there is one."""
-        path = self.directory / relative_path
-        for child in self.list_children():
-            with contextlib.suppress(psutil.Error):
-                if any(Path(file.path).is_relative_to(path) for file in child.open_files()):
+    def find_children(self, relative_paths):
+        """For each path, return the child that has it or a file under it open, or else None."""
+        open_paths = {child: list_open_paths(child) for child in self.list_children()}
+
+        def find_holder(path):
+            for child, paths in open_paths.items():
+                if any(Path(open_path).is_relative_to(path) for open_path in paths):
                     return child
-        return None
+            return None
+
+        return [find_holder(self.directory / path) for path in relative_paths]
+
+    def find_child(self, relative_path):
+        return self.find_children([relative_path])[0]
+
+    def find_satellites(self, satellites):
+        return self.find_children(f"satellites/{satellite}" for satellite in satellites)
 
     def find_satellite(self, satellite):
         return self.find_child(f"satellites/{satellite}")
@@ -144,7 +154,13 @@ def stop_launchers(launchers, signal_number):
         launcher.process.send_signal(signal_number)
     for launcher in launchers:
         launcher.process.communicate(timeout=TIMEOUT_S)
-    wait_until(lambda: not any(is_alive(child) for group in children for child in group))
+    wait_for_process_exits([child for group in children for child in group])
+
+
+def build_hook_environment(directory):
+    """Return the variables that install the gates of gated_policy.py under a built-in policy."""
+    (directory / "sitecustomize.py").write_text("import gated_policy\n")
+    return {"PYTHONPATH": os.pathsep.join(map(str, (directory, SCENARIO.parent)))}
 
 
 def build_options(settings):

@@ -40,9 +40,11 @@ def run_proxy(ports_by_host):
 
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
             peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", port)
-            await asyncio.gather(
-                copy_stream(is_held, reader, peer_writer), copy_stream(is_held, peer_reader, writer)
-            )
+            with contextlib.closing(peer_writer):  # A cancelled copy may never have started.
+                await asyncio.gather(
+                    copy_stream(is_held, reader, peer_writer),
+                    copy_stream(is_held, peer_reader, writer),
+                )
         cut.cancel()
 
     async def serve_connections():

@@ -8,12 +8,12 @@ import signal
 import subprocess
 import sys
 
-import psutil
 import pytest
-from support.commands import COMMAND, TIMEOUT_S, is_alive, run_command, run_json_command, wait_until
+from support.commands import COMMAND, TIMEOUT_S, run_command, run_json_command, wait_until
 from support.etcd import require_etcd
 from support.launchers import HOST_COUNT, SCENARIO, get_outcome, stop_launchers
 from support.paths import REPOSITORY_ROOT
+from support.processes import list_descendants, wait_for_process_exits
 
 from orbital_rebalancer.runtime.hosts.etcd_cluster import find_free_addresses
 
@@ -35,11 +35,11 @@ def start_process():
 
 def stop_members(members, signal_number):
     """Return the exit statuses of the `etcd` commands, once all their processes have ended."""
-    children = [psutil.Process(member.pid).children(recursive=True) for member in members]
+    children = [child for member in members for child in list_descendants(member.pid)]
     for member in members:
         member.send_signal(signal_number)
     exit_statuses = [member.wait(TIMEOUT_S) for member in members]
-    wait_until(lambda: not any(is_alive(child) for group in children for child in group))
+    wait_for_process_exits(children)
     return exit_statuses
 
 

@@ -9,6 +9,7 @@ import pytest
 from support.commands import wait_until
 from support.etcd import SECRET
 from support.launchers import HOST_COUNT, SCENARIO, build_options, read_epochs, read_records
+from support.processes import stop_processes
 
 from orbital_rebalancer.base.ranges import (
     count_tiles,
@@ -194,8 +195,7 @@ def test_owner_is_verified_before_it_recovers_from_a_disk_fault(
     launcher = start_launcher(directory, *arguments, "--output", directory, environment=environment)
     wait_until(lambda: launcher.read_progress()["epoch"] >= 0)
     wait_until(lambda: len(read_records(directory, Commit)) == commit.epoch)
-    for holder in holders:  # The kill precedes their deletions.
-        launcher.find_satellite(holder).suspend()
+    stop_processes(launcher.find_satellites(holders))  # The kill precedes their deletions.
     gate_path.unlink()
     checkpoint_path = RunDirectory(directory).fault_checkpoint
     decoder = msgspec.msgpack.Decoder(FaultCheckpoint)

@@ -9,7 +9,7 @@ import time
 from itertools import filterfalse
 
 import pytest
-from support.commands import run_command, run_json_command, wait_until
+from support.commands import run_command, run_json_command
 from support.etcd import require_etcd
 from support.launchers import GATE_EPOCH, HOST_COUNT, PORTS_PER_HOST, get_outcome, list_events
 from support.network_proxy import get_proxy_address, run_proxy
@@ -25,6 +25,15 @@ MACHINE_ENVIRONMENT = {
     )
 }
 EPOCH_INTERVAL_S = 1.0
+
+
+@pytest.fixture
+def start_open_ended_host(start_host, monkeypatch):
+    """Like start_host, for a job that cannot end before its leader's host is released."""
+    monkeypatch.setenv("IS_TARGET_GATED", "1")
+    return lambda index, settings, *arguments, **options: start_host(
+        index, settings | {"training.stop_on_plateau": "false"}, *arguments, **options
+    )
 
 
 def advance_until(launcher, condition):
@@ -57,9 +66,9 @@ def run_proxied_hosts(start_host, host_addresses, settings, leader_environment=N
 
 
 def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_partition(
-    start_host, host_addresses
+    start_open_ended_host, host_addresses
 ):
-    with run_proxied_hosts(start_host, host_addresses, {}) as (launchers, partitioned):
+    with run_proxied_hosts(start_open_ended_host, host_addresses, {}) as (launchers, partitioned):
         partitioned.update([1, 2])
         advance_until(launchers[0], lambda text: "cannot reach another host" in text)
         progress = launchers[0].read_progress()
@@ -73,9 +82,12 @@ def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_parti
         wait_for_recovery(launchers, "cannot reach another host")
 
 
-def test_isolated_host_rejoins_on_new_connections(start_host, host_addresses):
+def test_isolated_host_rejoins_on_new_connections(start_open_ended_host, host_addresses):
     settings = {"cluster.stall_timeout_s": 30}
-    with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
+    with run_proxied_hosts(start_open_ended_host, host_addresses, settings) as (
+        launchers,
+        partitioned,
+    ):
         partitioned.update([frozenset({0, 2}), frozenset({1, 2})])
         advance_until(launchers[0], lambda text: "is unreachable" in text)
         partitioned.clear()
@@ -111,28 +123,31 @@ def test_host_that_is_partitioned_until_the_end_learns_of_it(
 
 
 def test_history_of_a_partitioned_host_reaches_a_late_host_zero_through_etcd(
-    start_host, host_addresses
+    start_host, host_addresses, tmp_path, monkeypatch
 ):
     settings = {"cluster.failure_timeout_s": 1, "cluster.stall_timeout_s": 120}
+    (gate_path := tmp_path / "history-fetch-gate").touch()
+    monkeypatch.setenv("HISTORY_FETCH_GATE_FILE", str(gate_path))
     with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
         partitioned.update(frozenset({2, other}) for other in (0, 1))
         for launcher in launchers:
             launcher.release()
-        history_path = max(launchers[0].directory.glob("history/host-0-*.jsonl"))
-        wait_until(lambda: b"HostStopped" in history_path.read_bytes())
-        launchers[0].process.send_signal(signal.SIGSTOP)
         launchers[2].wait()
-        launchers[0].process.send_signal(signal.SIGCONT)
+        assert not launchers[0].directory.joinpath("summary.json").exists()
+        gate_path.unlink()
         assert launchers[0].wait()["verdict"] == "passed"
         launchers[1].wait()
 
 
 def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
-    start_host, host_addresses, tmp_path
+    start_open_ended_host, host_addresses, tmp_path
 ):
     settings, outage_path = {"cluster.standby_count": 1}, tmp_path / "log-outage"
     environment = {"LOG_OUTAGE_FILE": str(outage_path)}
-    with run_proxied_hosts(start_host, host_addresses, settings, environment) as (launchers, cut):
+    with run_proxied_hosts(start_open_ended_host, host_addresses, settings, environment) as (
+        launchers,
+        cut,
+    ):
         outage_path.touch()
         cut.update([0, 1])
         launchers[0].release()
@@ -145,11 +160,11 @@ def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
         assert summary["term_count"] == 2
 
 
-def test_leader_on_a_slow_host_is_replaced(start_host, tmp_path):
+def test_leader_on_a_slow_host_is_replaced(start_open_ended_host, tmp_path):
     slow_path = tmp_path / "slow-disk"
     environments = [MACHINE_ENVIRONMENT | {"SLOW_DISK_FILE": str(slow_path)}, {}, {}]
     launchers = [
-        start_host(index, {"cluster.standby_count": 1}, environment, is_gated=True)
+        start_open_ended_host(index, {"cluster.standby_count": 1}, environment, is_gated=True)
         for index, environment in enumerate(environments)
     ]
     launchers[0].wait_for_middle_epoch()
@@ -163,11 +178,11 @@ def test_leader_on_a_slow_host_is_replaced(start_host, tmp_path):
     assert summary["term_count"] == 2
 
 
-def test_host_with_a_slow_disk_is_named_left_out_and_readmitted(start_host, tmp_path):
+def test_host_with_a_slow_disk_is_named_left_out_and_readmitted(start_open_ended_host, tmp_path):
     slow_path = tmp_path / "slow-disk"
     environments = [{}, {}, MACHINE_ENVIRONMENT | {"SLOW_DISK_FILE": str(slow_path)}]
     launchers = [
-        start_host(*arguments, is_gated=True)
+        start_open_ended_host(*arguments, is_gated=True)
         for arguments in zip(range(3), [{}] * 3, environments, strict=True)
     ]
     launchers[0].wait_for_middle_epoch()

@@ -2,23 +2,21 @@
 
 import contextlib
 import json
-import os
 import shutil
 import signal
 
-import psutil
 import pytest
 from support.commands import run_command, run_json_command, wait_until
 from support.etcd import SECRET
-from support.host_jobs import send_signals
 from support.launchers import (
     GATE_EPOCH,
     HOST_COUNT,
-    SCENARIO,
+    build_hook_environment,
     get_outcome,
     read_records,
     stop_launchers,
 )
+from support.processes import suspend_processes
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.jobs.identity import read_identity
@@ -189,12 +187,8 @@ def test_snapshot_continues_after_the_original_has_advanced_in_the_same_term(
     monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
     launcher = start_run(etcd_settings | SETTINGS, is_gated=True)
     launcher.wait_for_middle_epoch()
-    send_signals(processes := launcher.list_processes(), signal.SIGSTOP)
-    try:
-        wait_until(lambda: all(map(is_process_stopped, processes)))
+    with suspend_processes(launcher.list_processes()):
         snapshot = shutil.copytree(directory := launcher.directory, tmp_path / "snapshot")
-    finally:
-        send_signals(reversed(processes), signal.SIGCONT)
     launcher.advance_to_epoch(GATE_EPOCH + 3)
     launcher.stop(signal.SIGKILL)
     assert orbital.check(snapshot).violations == []
@@ -206,28 +200,15 @@ def test_snapshot_continues_after_the_original_has_advanced_in_the_same_term(
     assert summary["model_sha256"] == reference["model_sha256"]
 
 
-def is_process_stopped(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-    return True
-
-
 @pytest.fixture
 def transfer_snapshot(start_run, etcd_settings, tmp_path, monkeypatch):
     """A killed original and its snapshot, after which it committed handoffs but no version."""
     monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
-    # A built-in policy does not import the module that installs the gate.
-    (tmp_path / "sitecustomize.py").write_text("import gated_policy\n")
-    environment = {"PYTHONPATH": os.pathsep.join(map(str, (tmp_path, SCENARIO.parent)))}
     settings = etcd_settings | SETTINGS | LONG_TRANSFER_PHASE
-    launcher = start_run(settings, environment=environment, is_gated=True)
+    launcher = start_run(settings, environment=build_hook_environment(tmp_path), is_gated=True)
     launcher.wait_for_middle_epoch()
-    send_signals(processes := launcher.list_processes(), signal.SIGSTOP)
-    try:
-        wait_until(lambda: all(map(is_process_stopped, processes)))
+    with suspend_processes(launcher.list_processes()):
         snapshot = shutil.copytree(launcher.directory, tmp_path / "snapshot")
-    finally:
-        send_signals(reversed(processes), signal.SIGCONT)
     launcher.advance_to_epoch(GATE_EPOCH + 6)
     assert launcher.read_progress()["model_version"] == 0
     launcher.stop(signal.SIGKILL)

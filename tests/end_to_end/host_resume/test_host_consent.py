@@ -1,15 +1,14 @@
 """Whoever logs new limits validates them, and host 0 does not finish without a model."""
 
-import contextlib
 import shutil
 import signal
 
-import psutil
 import pytest
 from support.commands import run_json_command, wait_until
 from support.etcd import SECRET
 from support.host_jobs import DRAINING_SETTINGS, STANDBY_JOB
 from support.launchers import GATE_EPOCH, HOST_COUNT, stop_launchers
+from support.processes import suspend_processes
 
 import orbital_rebalancer as orbital
 
@@ -201,25 +200,17 @@ def test_finish_takes_the_limits_under_which_the_others_continued(
     assert orbital.check(directories[0]).violations == []
 
 
-def send_signals(processes, signal_number):
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
-
-
 def test_paused_host_zero_takes_the_limits_under_which_the_others_finished(
     start_host, resume_hosts
 ):
     settings = STANDBY_JOB | {"cluster.failure_timeout_s": 1, "training.energy_budget_wh": 1e5}
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].advance_to_epoch(1)
-    processes = launchers[0].list_processes()
-    send_signals(processes, signal.SIGSTOP)
-    stop_launchers(launchers[1:], signal.SIGKILL)
-    option = "--set=training.energy_budget_wh=1e6"
-    resume_hosts([launcher.directory for launcher in launchers[1:]], [option], (0, 0))
-    launchers[0].release()
-    send_signals(processes, signal.SIGCONT)
+    with suspend_processes(launchers[0].list_processes()):
+        stop_launchers(launchers[1:], signal.SIGKILL)
+        option = "--set=training.energy_budget_wh=1e6"
+        resume_hosts([launcher.directory for launcher in launchers[1:]], [option], (0, 0))
+        launchers[0].release()
     launchers[0].wait(exit_status=3)
     assert "energy_budget_wh = 1000000" in (launchers[0].directory / "scenario.toml").read_text()
     assert orbital.check(launchers[0].directory).violations == []

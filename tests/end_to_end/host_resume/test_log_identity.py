@@ -14,7 +14,6 @@ from support.host_jobs import (
     ENVIRONMENT,
     SETTINGS,
     SHORT_JOB,
-    send_signals,
     start_hosts,
     wait_for_exits,
     wait_for_stage,
@@ -29,6 +28,7 @@ from support.launchers import (
     stop_launchers,
     write_faults,
 )
+from support.processes import suspend_processes
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.codec import encode
@@ -581,13 +581,10 @@ def finish_with_paused_majority(start_host, resume_host, tmp_path):
     launchers[0].wait_for_middle_epoch()
     wait_until(lambda: any(tmp_path.glob(f"host-0/tensors/{GATE_EPOCH - 1:05d}-model-*")))
     processes = [process for each in launchers[1:] for process in each.list_processes()]
-    send_signals(processes, signal.SIGSTOP)
-    try:
+    with suspend_processes(processes):
         launchers[0].stop(signal.SIGKILL)
         resume_host(launchers[0].directory, "--finish").wait(exit_status=3)
         yield launchers
-    finally:
-        send_signals(reversed(processes), signal.SIGCONT)
 
 
 def test_majority_that_returns_after_a_finish_does_not_restart_the_job(

@@ -17,6 +17,7 @@ from support.launchers import (
     read_records,
     write_faults,
 )
+from support.processes import list_listening_addresses, send_signals
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.jobs.outputs import read_json
@@ -200,9 +201,9 @@ def test_endless_coordinator_outage_ends_at_the_horizon(start_run, tmp_path):
 def test_processes_killed_from_outside_are_restarted(start_run):
     launcher = start_run(is_gated=True)
     launcher.wait_for_middle_epoch()
-    for child in launcher.list_children():
-        if any(connection.status == "LISTEN" for connection in child.net_connections("tcp")):
-            child.send_signal(signal.SIGKILL)
+    endpoints = list(filter(list_listening_addresses, launcher.list_children()))
+    assert len(endpoints) == SATELLITE_COUNT + 1
+    send_signals(endpoints, signal.SIGKILL)
     summary = launcher.wait()
     assert (summary["term_count"], summary["silent_satellites"]) == (2, [])
     assert len(list_events(summary, "Recovered")) == 2 * SATELLITE_COUNT

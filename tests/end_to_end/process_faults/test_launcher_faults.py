@@ -5,6 +5,7 @@ import time
 
 from support.commands import wait_until
 from support.launchers import ORBIT_SETTINGS, get_outcome
+from support.processes import stop_processes
 
 REACTION_S = 1.0
 """Time in which the coordinator would act on the closed connections."""
@@ -17,10 +18,10 @@ def test_coordinator_acts_on_no_failure_that_its_launcher_has_not_confirmed(
     launcher = start_run(ORBIT_SETTINGS | settings, environment={"HOP_GATE_FILE": str(gate_path)})
     wait_until(lambda: launcher.read_progress() and gate_path.exists() and gate_path.read_text())
     sender = launcher.find_satellite(int(gate_path.read_text()))
-    sender.suspend()
+    stop_processes([sender])
     gate_path.write_text("")
-    time.sleep(REACTION_S)  # The coordinator calls the sender, and waits for its reply.
-    launcher.list_processes()[0].suspend()
+    wait_until(gate_path.with_suffix(".called").exists)
+    stop_processes(launcher.list_processes()[:1])
     entry_count = launcher.count_log_entries()
     sender.kill()
     time.sleep(REACTION_S)

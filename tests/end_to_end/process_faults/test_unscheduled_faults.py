@@ -13,6 +13,7 @@ import psutil
 import pytest
 from support.commands import run_json_command, wait_until
 from support.launchers import GATE_EPOCH, SATELLITE_COUNT, get_outcome, list_events
+from support.processes import send_signals, suspend_processes, wait_for_process_exits
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
@@ -38,17 +39,6 @@ def assert_store_was_restored(summary):
     assert counts["verified_tile_count"] == summary["tile_count"]
 
 
-@contextlib.contextmanager
-def suspend_processes(processes):
-    for process in processes:
-        process.suspend()
-    wait_until(lambda: all(process.status() in ("stopped", "zombie") for process in processes))
-    yield
-    for process in reversed(processes):
-        with contextlib.suppress(psutil.NoSuchProcess):  # its parent has reaped a finished worker
-            process.resume()
-
-
 @pytest.mark.parametrize("kind", ["emptied", "old_copy", "old_copy_after_kill"])
 def test_damaged_stores_are_reported_and_restored(start_gated_run, tmp_path, kind):
     launcher = start_gated_run()
@@ -57,7 +47,7 @@ def test_damaged_stores_are_reported_and_restored(start_gated_run, tmp_path, kin
         for directory in directories:
             shutil.copytree(directory, tmp_path / directory.name)
     launcher.advance_to_epoch(9)
-    processes = [launcher.find_satellite(directory.name) for directory in directories]
+    processes = launcher.find_satellites(directory.name for directory in directories)
     with suspend_processes(launcher.list_processes()):
         for directory, process in zip(directories, processes, strict=True):
             for path in directory.iterdir():
@@ -116,9 +106,8 @@ def test_satellite_whose_pauses_are_each_below_the_timeout_is_restarted(start_ga
 def test_stopped_auxiliary_processes_change_nothing(start_gated_run, reference, monkeypatch):
     monkeypatch.setenv("IS_FORECAST_GATED", "1")
     launcher = start_gated_run()
-    endpoints = {launcher.find_coordinator(), *map(launcher.find_satellite, range(SATELLITE_COUNT))}
-    for process in set(psutil.Process(launcher.process.pid).children()) - endpoints:
-        process.suspend()
+    endpoints = {launcher.find_coordinator(), *launcher.find_satellites(range(SATELLITE_COUNT))}
+    send_signals(set(psutil.Process(launcher.process.pid).children()) - endpoints, signal.SIGSTOP)
     for name in ("the forecast", "the history sync"):
         wait_until(lambda name=name: f"{name}, which was stopped" in launcher.read_stderr())
     summary = launcher.wait()
@@ -147,8 +136,8 @@ def test_satellite_that_keeps_dying_stops_the_run(start_gated_run, start_launche
 
     def kill_satellite():
         if process := launcher.find_child("satellites/4"):
-            process.send_signal(signal.SIGUSR1)
-            process.wait()
+            send_signals([process], signal.SIGUSR1)
+            wait_for_process_exits([process])
         return launcher.process.poll() is not None
 
     wait_until(kill_satellite)
@@ -172,9 +161,8 @@ def test_freeze_changes_nothing(start_gated_run, reference, includes_launcher):
 def test_run_without_satellites_stops_with_their_names_and_resumes(
     start_gated_run, start_launcher, reference
 ):
-    launcher = start_gated_run({"cluster.stall_timeout_s": 5})
-    for process in list(map(launcher.find_satellite, range(SATELLITE_COUNT))):
-        process.suspend()
+    launcher = start_gated_run({"cluster.stall_timeout_s": 15})  # The gate counts towards it.
+    send_signals(launcher.find_satellites(range(SATELLITE_COUNT)), signal.SIGSTOP)
     launcher.wait(exit_status=3)
     names = ", ".join(f"sat{index}" for index in range(SATELLITE_COUNT))
     assert names in launcher.read_stderr().splitlines()[-1]
@@ -184,10 +172,10 @@ def test_run_without_satellites_stops_with_their_names_and_resumes(
 
 
 def test_leader_that_finishes_each_slow_plan_does_not_time_out(start_gated_run, reference):
-    launcher = start_gated_run({"cluster.stall_timeout_s": 3})
+    launcher = start_gated_run({"cluster.stall_timeout_s": 15})
     for epoch in range(GATE_EPOCH - 2, GATE_EPOCH + 6):
         launcher.advance_to_epoch(epoch)
-        time.sleep(1)
+        time.sleep(5)
     assert get_outcome(launcher.wait()) == get_outcome(reference)
 
 

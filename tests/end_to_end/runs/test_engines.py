@@ -5,7 +5,7 @@ import signal
 from unittest import mock
 
 import pytest
-from support.commands import QUICK_OPTIONS, is_alive, run_command, run_json_command, wait_until
+from support.commands import QUICK_OPTIONS, run_command, run_json_command
 from support.engines import IMPORT_SETTINGS, select_results
 from support.launchers import (
     ORBIT_SETTINGS,
@@ -15,6 +15,7 @@ from support.launchers import (
     list_commits,
     write_faults,
 )
+from support.processes import wait_for_process_exits
 
 import orbital_rebalancer
 from orbital_rebalancer.base.engines import ENGINES
@@ -169,7 +170,7 @@ def stop_run(launcher, signal_number):
     children = launcher.list_children()
     launcher.process.send_signal(signal_number)
     launcher.process.communicate()
-    wait_until(lambda: not any(map(is_alive, children)))
+    wait_for_process_exits(children)
     assert "Traceback" not in launcher.read_stderr()
 
 

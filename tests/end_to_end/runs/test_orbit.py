@@ -13,6 +13,7 @@ from support.launchers import (
     read_records,
     write_faults,
 )
+from support.processes import stop_processes
 
 from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
 
@@ -29,7 +30,7 @@ def block_epoch(launcher):
     assert schedule.leader is not None and schedule.standbys
     trainers = set(schedule.training["satellite"].tolist()) - {schedule.leader}
     process = launcher.find_satellite(max(trainers))
-    process.suspend()
+    stop_processes([process])
     launcher.release()
     run = {"directory": launcher.directory}
     wait_until(lambda: any(event.epoch == BLOCKED_EPOCH for event in list_events(run, "Trained")))
@@ -60,7 +61,7 @@ def test_leader_that_restarts_in_mid_epoch_keeps_its_standbys(start_run):
     gated_run = start_run(SETTINGS | {"training.tiles_per_s": 100}, is_gated=True)
     schedule, trainer = block_epoch(gated_run)
     coordinator, leader = gated_run.find_coordinator(), gated_run.find_satellite(schedule.leader)
-    coordinator.suspend()  # no mission time passes during the restart
+    stop_processes([coordinator])  # no mission time passes during the restart
     leader.kill()
     wait_until(lambda: gated_run.find_satellite(schedule.leader) not in (None, leader))
     trainer.resume()

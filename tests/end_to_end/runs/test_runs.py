@@ -8,10 +8,10 @@ import sqlite3
 import struct
 from unittest import mock
 
-import psutil
 import pytest
 from support.commands import run_json_command
 from support.launchers import SATELLITE_COUNT, SCENARIO, get_outcome
+from support.processes import list_listening_addresses
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.jobs.inputs import load_inputs
@@ -64,10 +64,7 @@ def test_resume_on_a_rolled_back_log_exits_with_status_1(start_run, start_launch
 def test_stray_connections_do_not_disturb_a_run(start_run, reference):
     launcher = start_run(is_gated=True)
     launcher.wait_for_middle_epoch()
-    connections = psutil.Process(launcher.process.pid).net_connections("tcp")
-    addresses = {
-        connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN
-    }
+    addresses = list_listening_addresses(launcher.list_processes()[0])
     assert len(addresses) == SATELLITE_COUNT + 2
     assert {address.ip for address in addresses} == {"127.0.0.1"}
     payloads = [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 10_000, struct.pack("<I", 60) + bytes(60)]

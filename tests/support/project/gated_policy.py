@@ -1,6 +1,8 @@
 """The scenario's policy. While $GATE_FILE exists, planning the epoch in it does not end."""
 
+import asyncio
 import contextlib
+import glob
 import os
 import time
 from pathlib import Path
@@ -15,9 +17,13 @@ from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.runs import cluster_run, log_compaction
 from orbital_rebalancer.runtime.hosts import cluster
+from orbital_rebalancer.runtime.replication.history_sync import HistoryFetcher
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
+from orbital_rebalancer.training.trainer import Trainer
 
 ROUND_S = 34
+MAX_GATED_RECALL = 0.5
+"""Below the scenario's target_accuracy."""
 GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
 _write_forecast = cluster_run.write_forecast
@@ -26,6 +32,10 @@ _execute_effect = LeaderExecutor.execute_effect
 _observe_epoch = log_compaction.LogCompactor.observe_epoch
 _add_entry = GroundLog.add_entry
 _upload_history = cluster.upload_history
+_receive_reply = TimeService._receive_reply
+_fetch_until_complete = HistoryFetcher.fetch_until_complete
+_evaluate = Trainer.evaluate
+_gated_hop_senders = []
 
 
 class GatedPolicy(ShuttlePolicy):
@@ -73,7 +83,41 @@ def run_gated_hop(self, node, parcel):
         path.write_text(str(node))
         while path.read_text():
             time.sleep(0.002)
+        _gated_hop_senders.append(node)
     return _run_hop(self, node, parcel)
+
+
+def receive_marked_reply(self, tag, source, sender):
+    """Create $HOP_GATE_FILE.called once the coordinator only awaits the gated hop's sender."""
+    if source in _gated_hop_senders:
+        Path(os.environ["HOP_GATE_FILE"]).with_suffix(".called").touch()
+    return _receive_reply(self, tag, source, sender)
+
+
+def evaluate_below_target(self, *arguments):
+    """While $GATE_FILE exists, no version meets the target, however far the gate moves."""
+    recalls = _evaluate(self, *arguments)
+    return (
+        recalls.clip(max=MAX_GATED_RECALL) if os.path.exists(os.environ["GATE_FILE"]) else recalls
+    )
+
+
+def block_after_match(function):
+    """Return function, which blocks forever once a file matches $BLOCKING_PATTERN."""
+
+    def call_function(*arguments):
+        while glob.glob(os.environ["BLOCKING_PATTERN"]):
+            time.sleep(0.5)
+        return function(*arguments)
+
+    return call_function
+
+
+async def fetch_gated_history(self):
+    """While $HISTORY_FETCH_GATE_FILE exists, host 0 does not yet look for histories in etcd."""
+    await _fetch_until_complete(self)
+    while os.path.exists(os.environ["HISTORY_FETCH_GATE_FILE"]):
+        await asyncio.sleep(0.05)
 
 
 def upload_gated_history(*arguments):
@@ -113,6 +157,14 @@ if "RESULT_UPLOAD_GATE_FILE" in os.environ:
     cluster.upload_history = upload_gated_history
 if "HOP_GATE_FILE" in os.environ:
     TimeService._run_hop = run_gated_hop
+    TimeService._receive_reply = receive_marked_reply
+if "HISTORY_FETCH_GATE_FILE" in os.environ:
+    HistoryFetcher.fetch_until_complete = fetch_gated_history
+if "IS_TARGET_GATED" in os.environ:
+    Trainer.evaluate = evaluate_below_target
+if "BLOCKING_PATTERN" in os.environ:
+    LeaderExecutor.execute_effect = block_after_match(_execute_effect)
+    cluster_run.write_forecast = block_after_match(_write_forecast)
 if "BLOCKED_COMMIT_EPOCH" in os.environ:
     LeaderExecutor.execute_effect = execute_effect_before_commit
 if "LOG_OUTAGE_FILE" in os.environ:
