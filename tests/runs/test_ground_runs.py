@@ -58,6 +58,12 @@ def test_job_with_a_fixed_duration_restores_lost_tiles_while_it_trains(tmp_path)
     assert summary["round_count"] > 0
 
 
+def test_job_that_misses_its_target_restores_lost_tiles_before_the_horizon(tmp_path):
+    options = ["--set", "training.objective=time", "--set", "training.target_accuracy=0.99"]
+    summary = run_json_command(*build_wiped_run_arguments(tmp_path, 1e9), *options, exit_status=3)
+    assert summary["restored_tile_count"] == summary["lost_tile_count"] > 0
+
+
 def test_job_with_a_fixed_duration_does_not_promise_a_restoration_by_resume(tmp_path):
     process = run_command(*build_wiped_run_arguments(tmp_path, 1e5), exit_status=4)
     summary = orbital.open_run(tmp_path / "run").summary

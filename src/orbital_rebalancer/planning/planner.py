@@ -33,7 +33,10 @@ from orbital_rebalancer.planning.leadership.lease_planner import (
 from orbital_rebalancer.planning.planner_state import PlannerState, decode_state, restore_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.redistribution import Redistributor
-from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+from orbital_rebalancer.planning.restoration_planner import (
+    RestorationPlanner,
+    may_postpone_restoration,
+)
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
@@ -319,25 +322,31 @@ class Planner:
     def _request_tiles(self, snapshot: PlannerInput, state: PlannerState) -> bool:
         """Return whether the leader gives its lease back, so that the next one restores tiles.
 
-        Only a job with a fixed duration does so. The others restore them after their target.
+        After a return that has restored nothing, it waits for half of the remaining time.
         """
-        if snapshot.leader is None or not self._training.has_fixed_duration:
+        time_s, count = snapshot.time_s, int(snapshot.missing_counts.sum())
+        if snapshot.leader is None or may_postpone_restoration(self._training, time_s):
             return False
-        if not (count := int(snapshot.missing_counts.sum())):
-            state.requested_tile_count = UNSET
-        elif count != state.requested_tile_count and RestorationPlanner(
-            self.scenario, self.world, None
-        ).can_restore_between_leases(snapshot):
+        if not count:
+            state.requested_tile_count = state.next_request_s = UNSET
+            return False
+        if count == state.requested_tile_count and time_s < (state.next_request_s or 0.0):
+            return False
+        max_wh = self.redistributor.compute_restoration_budget(snapshot, state)
+        planner = RestorationPlanner(self.scenario, self.world, None)
+        if is_requested := planner.can_restore_between_leases(snapshot, max_wh):
             state.requested_tile_count = count
-            return True
-        return False
+            state.next_request_s = (time_s + self._training.horizon_s) / 2
+        return is_requested
 
     def _schedule_lease(self, snapshot: PlannerInput, state: PlannerState) -> Schedule:
         snapshot = replace(snapshot, planner_state=state.to_bytes())
         search_s = self.strategy.charge_search(state, False)
         lease = build_lease_schedule(snapshot, state.path, search_s)
         if snapshot.missing_counts.any() and lease.successor is not None:
-            return RestorationPlanner(self.scenario, self.world, None).add_to_lease(snapshot, lease)
+            planner = RestorationPlanner(self.scenario, self.world, None)
+            max_wh = self.redistributor.compute_restoration_budget(snapshot, state)
+            return planner.add_to_lease(snapshot, lease, max_wh)
         return lease
 
     def _schedule_work(

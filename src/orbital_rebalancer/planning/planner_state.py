@@ -67,7 +67,9 @@ class PlannerState(msgspec.Struct, kw_only=True):
     surveyed_count: int | msgspec.UnsetType = msgspec.UNSET
     """After a survey, how many satellites were unconfirmed before it. The next needs fewer."""
     requested_tile_count: int | msgspec.UnsetType = msgspec.UNSET
-    """The missing tiles when a leader last returned its lease for them. It does so only once."""
+    """The missing tiles when a leader last returned its lease for them."""
+    next_request_s: float | msgspec.UnsetType = msgspec.UNSET
+    """When it may return its lease again for the same requested_tile_count."""
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""

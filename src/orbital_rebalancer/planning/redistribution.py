@@ -13,6 +13,7 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.forecast.snapshots import apply_transfers
+from orbital_rebalancer.planning.leadership.lease_planner import needs_restoration
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
@@ -26,6 +27,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
 from orbital_rebalancer.planning.scheduling.pricing import compute_surplus_energy
 from orbital_rebalancer.planning.search.cost_model import LENGTH_RATIOS
 from orbital_rebalancer.planning.search.strategy import Strategy
+from orbital_rebalancer.planning.spending import compute_restoration_budget, compute_schedule_energy
 from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import get_region_map
@@ -38,6 +40,8 @@ BUNDLE_DUTY = 0.5
 
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
+ESSENTIAL_BUDGET_SHARE = 0.5
+"""Of the remaining budget, for one epoch's restorations if the training depends on them."""
 MIN_INTERVAL_TILE_COUNT = 4
 
 
@@ -239,7 +243,39 @@ class Redistributor:
                 budgets_wh = np.minimum(budgets_wh, allowed_wh)
             # Relaying can keep a satellite inside its relay reserve indefinitely.
             budgets_wh = np.maximum(budgets_wh, np.minimum(minimum_wh, draft.margins_wh))
-        return self.router.pack(plan, self._build_state(snapshot, draft, budgets_wh))
+        routing = self._build_state(snapshot, draft, budgets_wh)
+        if missing_count and self._scenario.training.energy_budget_wh:
+            routing = self._limit_restorations(routing, plan, snapshot, state, draft)
+        return self.router.pack(plan, routing)
+
+    def _limit_restorations(
+        self,
+        routing: RoutingState,
+        plan: FlowPlan,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        draft: RoundDraft,
+    ) -> RoutingState:
+        """Allow only the routes on which all missing tiles would fit after draft and plan.
+
+        If a class has lost nearly all tiles, the training depends on any that can be restored.
+        """
+        epoch = draft.build_schedule(snapshot, PackedTransfers(plan))
+        spent_wh = snapshot.spent_wh + compute_schedule_energy(self._world.energy, epoch)
+        later = replace(snapshot, spent_wh=spent_wh + float(self.compute_plan_energy(plan).sum()))
+        if needs_restoration(self._scenario, snapshot):
+            budget_wh = self._scenario.training.energy_budget_wh or math.inf
+            max_wh = ESSENTIAL_BUDGET_SHARE * max(budget_wh - later.spent_wh, 0.0)
+            return replace(routing, max_restoration_wh=max_wh)
+        max_wh = self.compute_restoration_budget(later, state)
+        return replace(routing, max_restored_tile_wh=max_wh / snapshot.missing_counts.sum())
+
+    def compute_restoration_budget(self, snapshot: PlannerInput, state: PlannerState) -> float:
+        """Return what the restoration of all missing tiles may spend while the job trains."""
+        decision = state.decision
+        predicted_wh = state.predict_remaining_share() * decision.outcome.training_wh
+        training = self._scenario.training
+        return compute_restoration_budget(training, snapshot, predicted_wh + decision.reserved_wh)
 
     def reserve_resources(
         self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: PlannerInput

@@ -19,9 +19,10 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
     require_ground_contacts,
 )
-from orbital_rebalancer.planning.spending import require_budget
+from orbital_rebalancer.planning.spending import compute_schedule_energy, require_budget
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.records.transfers import OpenTransfers
+from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 
 SPENDABLE_ENERGY_SHARE = 0.9
 """The rest of the margin above the reserve keeps a satellite in the next forest."""
@@ -30,10 +31,25 @@ RESERVED_HOP_COUNT = 8
 MIN_EPOCH_S = 30.0
 MAX_EPOCH_S = 150.0
 
+MAX_POSTPONED_SHARE = 0.5
+"""Of training.horizon_s. A job that has not reached its target by then may never do so."""
 MAX_LEASE_DELAY_SHARE = 0.1
 """Of the mission time so far. The job may not need the tiles that delay its next lease."""
+MAX_UPLINK_SHARE = 0.5
+"""Of training.horizon_s. No lease waits for a longer uplink, which would replace the training."""
 UPLINK_TIME_RATIO = 2.0
-"""Tiles that delay a lease get this multiple of their time on one uplink."""
+"""Tiles that delay a lease get at most this multiple of their time on one uplink."""
+SHORTENED_TIME_RATIO = 1.1
+"""A shortened epoch lasts this multiple of the time up to the end of its last transfer."""
+
+
+def may_postpone_restoration(training: TrainingSettings, time_s: float) -> bool:
+    """Return whether the job can expect to restore its tiles after its target."""
+    return not training.has_fixed_duration and time_s < MAX_POSTPONED_SHARE * training.horizon_s
+
+
+def _sum_tile_bits(schedule: Schedule) -> float:
+    return float(schedule.select_tile_hops()["bits"].sum())
 
 
 class RestorationPlanner:
@@ -48,7 +64,8 @@ class RestorationPlanner:
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if contacts or budget are exhausted."""
         require_ground_contacts(self._world, snapshot)
-        schedule, draft = self._schedule_uplinks(snapshot, self._choose_duration(snapshot))
+        duration_s = self._choose_duration(snapshot)
+        schedule, draft = self._schedule_shortest(snapshot, duration_s, MIN_EPOCH_S)
         if snapshot.epoch % 2 and (
             probes := draft_probe_epoch(
                 self._world, snapshot, draft, draft.forest.deadline_s, self._scenario.seed
@@ -60,38 +77,61 @@ class RestorationPlanner:
             return replace(schedule, planner_state=snapshot.planner_state)
         return replace(schedule, is_restoration=True)
 
-    def add_to_lease(self, snapshot: PlannerInput, lease: Schedule) -> Schedule:
-        """Return the idle epoch lease with the restoration of all missing tiles, if that is brief.
+    def add_to_lease(self, snapshot: PlannerInput, lease: Schedule, max_wh: float) -> Schedule:
+        """Return the idle epoch lease with the restorations that may delay it, for at most max_wh.
 
-        No plan of a leader in orbit can restore them.
+        No plan of a leader in orbit can restore tiles.
         """
         lease_s = lease.deadline_s - lease.start_s
-        if (duration_s := self._find_brief_duration(snapshot, lease_s)) is None:
+        if (duration_s := self._find_lease_delay(snapshot, lease_s)) is None:
             return lease
-        schedule, _ = self._schedule_uplinks(snapshot, max(duration_s, lease_s))
-        if len(schedule.transfers) == 0:
+        schedule, _ = self._schedule_shortest(snapshot, max(duration_s, lease_s), lease_s)
+        if not len(schedule.transfers) or self._compute_energy(schedule) > max_wh:
             return lease
         return replace(schedule, planner_state=lease.planner_state, successor=lease.successor)
 
-    def _find_brief_duration(self, snapshot: PlannerInput, lease_s: float) -> float | None:
-        """Return the time for restoring all tiles, or None if a lease may not wait that long."""
-        training = self._scenario.training
-        duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * self._compute_uplink_s(snapshot)
-        end_s = min(training.horizon_s, self._world.contacts.end_s)
-        max_s = min(lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, end_s - snapshot.time_s)
-        return duration_s if duration_s <= max_s and not training.energy_budget_wh else None
+    def _compute_energy(self, schedule: Schedule) -> float:
+        return compute_schedule_energy(self._world.energy, schedule)
 
-    def can_restore_between_leases(self, snapshot: PlannerInput) -> bool:
+    def _find_lease_delay(self, snapshot: PlannerInput, lease_s: float) -> float | None:
+        """Return the time for restoring all tiles, or None if a lease may not wait that long."""
+        training, uplink_s = self._scenario.training, self._compute_uplink_s(snapshot)
+        duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * uplink_s
+        remaining_s = min(training.horizon_s, self._world.contacts.end_s) - snapshot.time_s
+        if may_postpone_restoration(training, snapshot.time_s):
+            max_s = min(lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, remaining_s)
+            return duration_s if duration_s <= max_s else None
+        max_uplink_s = min(remaining_s - MIN_WAIT_S, MAX_UPLINK_SHARE * training.horizon_s)
+        return min(duration_s, remaining_s) if uplink_s <= max_uplink_s else None
+
+    def can_restore_between_leases(self, snapshot: PlannerInput, max_wh: float) -> bool:
         """Whether add_to_lease would restore tiles soon, if the leader returned its lease now."""
-        if self._find_brief_duration(snapshot, 0.0) is None:
+        if (duration_s := self._find_lease_delay(snapshot, 0.0)) is None:
             return False
         timeline = build_timeline(self._world, snapshot, MIN_EPOCH_S, 1)
-        (has_ground,) = (
-            np.minimum(*map(timeline.sum_components, (timeline.uplink_bps, timeline.downlink_bps)))
-            > 0
-        )
+        (has_ground,) = timeline.compute_ground_rates() > 0
         is_reached = has_ground & ~snapshot.silent
-        return bool(has_ground[snapshot.leader] and snapshot.missing_counts[is_reached].any())
+        if not (has_ground[snapshot.leader] and snapshot.missing_counts[is_reached].any()):
+            return False
+        grounded = replace(snapshot, leader=None, standbys=(), open_transfers=OpenTransfers())
+        schedule, _ = self._schedule_uplinks(grounded, duration_s)
+        return bool(len(schedule.transfers)) and self._compute_energy(schedule) <= max_wh
+
+    def _schedule_shortest(
+        self, snapshot: PlannerInput, max_s: float, min_s: float
+    ) -> tuple[Schedule, RoundDraft]:
+        """End the epoch with its transfers, which the contacts or the batteries may cut short.
+
+        An epoch spends only the energy that is stored at its start, so a longer one sends no more.
+        """
+        schedule, draft = self._schedule_uplinks(snapshot, max_s)
+        if len(hops := schedule.select_tile_hops()):
+            used_s = float(hops["end_s"].max()) - snapshot.time_s
+            if (duration_s := max(MIN_WAIT_S + SHORTENED_TIME_RATIO * used_s, min_s)) < max_s:
+                shorter = self._schedule_uplinks(snapshot, duration_s)
+                if _sum_tile_bits(shorter[0]) >= _sum_tile_bits(schedule) / SHORTENED_TIME_RATIO:
+                    return shorter
+        return schedule, draft
 
     def _schedule_uplinks(
         self, snapshot: PlannerInput, duration_s: float

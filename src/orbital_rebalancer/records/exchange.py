@@ -24,6 +24,14 @@ SESSION = np.dtype(
     ]
 )
 
+PENDING_UPDATE = np.dtype(
+    [
+        ("epoch", "<i8"),  # of its training, or 0 without an update
+        ("base_version", "<i8"),  # the version that its training started from
+        ("last_epoch", "<i8"),  # the epoch in which its training has ended, or 0 while it lasts
+    ]
+)
+
 CLIENT = np.dtype(
     [
         ("base_epoch", "<i8"),  # of the unfinished uplink, or 0
@@ -35,6 +43,7 @@ CLIENT = np.dtype(
         ("end_s", "<f8"),
         ("last_epoch", "<i8"),  # the epoch in which it has ended, or 0 while it lasts
         ("pass_end_s", "<f8"),  # of the pass in which it has begun
+        ("overdue", PENDING_UPDATE),  # requested in the session of that training, without a report
         ("session_s", "<f8"),  # the commit of the last session
     ]
 )
@@ -55,7 +64,10 @@ class Exchange(msgspec.Struct, frozen=True, kw_only=True):
     next_transfer_s: float = 0.0
     """No later epoch moves or restores tiles before this time."""
     step_size: int = 0
-    """The updates of a step: training.buffer_size, unless fewer satellites can send one."""
+    """The updates of a step: training.buffer_size, unless fewer satellites can send one.
+
+    In a plan of format 8 it is 0, which stands for training.buffer_size.
+    """
 
 
 class BufferedUpdate(msgspec.Struct, frozen=True, kw_only=True):
@@ -109,6 +121,13 @@ class ExchangeState(msgspec.Struct, frozen=True, kw_only=True):
     def list_files(self) -> list[str]:
         """Return the tensor files that later epochs need."""
         return [*self.broadcast_files.values(), *(update.file for update in self.buffer)]
+
+    def get_update(self, satellite: int, epoch: int) -> tuple[int, int]:
+        """Return the base_version and last_epoch of satellite's uncollected update from epoch."""
+        client = self.clients[satellite]
+        if epoch == (overdue := client["overdue"])["epoch"]:
+            return int(overdue["base_version"]), int(overdue["last_epoch"])
+        return int(client["update_version"]), int(client["last_epoch"])
 
     def select_trainings(self) -> RecordArray:
         """Return the TRAINING rows that are charged, and have not ended."""

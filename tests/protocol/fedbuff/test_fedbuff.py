@@ -18,6 +18,7 @@ from support.orbit_jobs import (
     get_violation_codes,
     list_records,
     wrap_function,
+    write_contacts,
 )
 
 from orbital_rebalancer.base.errors import InputError
@@ -25,6 +26,8 @@ from orbital_rebalancer.planning.fedbuff import planner
 from orbital_rebalancer.planning.fedbuff.sessions import SessionScheduler
 from orbital_rebalancer.protocol.fedbuff import server
 from orbital_rebalancer.protocol.state import committed_state
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.history import Trained
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.tensor_files import convert_tensors_to_update, decode_tensors
 from orbital_rebalancer.simulation.fedbuff_simulator import (
@@ -96,6 +99,98 @@ def test_crash_during_a_training_loses_its_update():
     assert get_violation_codes(cluster) == set()
 
 
+def run_pass_job(directory, faults, **settings):
+    """Each satellite passes the station for 60 s in every 500 s, and meets no other satellite."""
+    starts_s = [(index, 500 * orbit + 100 * index) for orbit in range(9) for index in range(4)]
+    rows = [f"gs0,sat{index},{start_s},{start_s + 60},1e8" for index, start_s in starts_s]
+    defaults = {
+        "training.algorithm": "fedbuff",
+        "training.aggregator": "ground",
+        "training.buffer_size": 1,
+        "training.horizon_s": 3000,
+        "training.model_bytes": 1e6,
+        "planner.policy": "none",
+        "faults.random_per_hour": 1e-9,
+    }
+    job = build_mesh_job(directory, **defaults | write_contacts(directory, rows, ()) | settings)
+    cluster = build_cluster(job, faults, job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+def list_sessions(cluster, satellite):
+    """Return the schedule and the SESSION row of each session of satellite."""
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    return [
+        (schedule, row)
+        for schedule in schedules
+        for row in schedule.exchange.sessions
+        if row["satellite"] == satellite
+    ]
+
+
+def build_lost_hop(cluster, kind, session_index):
+    """Return the link_drop that cuts one hop of a session of sat0."""
+    hops = list_sessions(cluster, 0)[session_index][0].hops
+    (hop,) = hops[(hops["kind"] == kind) & (np.minimum(hops["source"], hops["target"]) == 0)]
+    return build_fault("link_drop", (0, 4), float(hop["start_s"]), float(hop["end_s"]))
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", [HopKind.BROADCAST, HopKind.REDUCE], ids=["plan", "report"])
+def test_failed_session_loses_no_finished_update(tmp_path, kind):
+    """The second session requests the first update, and starts the next training."""
+    cluster = run_pass_job(tmp_path, [build_lost_hop(run_pass_job(tmp_path, []), kind, 1)])
+    trained_epochs = [
+        event.epoch
+        for event in cluster.events
+        if isinstance(event, Trained) and not event.satellite
+    ]
+    arrivals = (item for outcome in list_outcomes(cluster) for item in outcome.arrivals)
+    assert any(commit.silent[0] for commit in list_records(cluster, Commit))
+    assert [item.epoch for item in arrivals if item.satellite == 0] == trained_epochs[:-1]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", [HopKind.BROADCAST, HopKind.REDUCE], ids=["plan", "report"])
+def test_failed_last_slice_keeps_the_confirmed_slices(tmp_path, kind):
+    settings = {"training.model_bytes": 1.2e9, "training.broadcast_bits": 32}
+    settings |= {"training.update_bits": 2}
+    reference = run_pass_job(tmp_path, [], **settings)
+    sessions = list_sessions(reference, 0)
+    index = next(index for index, (_, row) in enumerate(sessions) if row["pass_end_s"])
+    failed = sessions[index][1]
+    faults = [build_lost_hop(reference, kind, index)]
+    cluster = run_pass_job(tmp_path, faults, **settings)
+    following = next(row for _, row in list_sessions(cluster, 0)[index + 1 :] if row["base_epoch"])
+    assert following["base_epoch"] == failed["base_epoch"]
+    assert following["first_byte"] == failed["first_byte"] > 0
+
+
+@pytest.mark.simulated
+def test_every_pass_of_an_owner_restores_its_tiles(tmp_path):
+    """The uplink takes 80 s, and half of each pass is available."""
+    faults = [build_fault("wipe_disk", (0,), 100, 100)]
+    cluster = run_pass_job(
+        tmp_path, faults, **{"data.tile_bytes": 2.5e7, "training.buffer_size": 3}
+    )
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+@pytest.mark.simulated
+def test_restoration_leaves_the_budget_to_the_sessions(tmp_path):
+    faults = [build_fault("wipe_disk", (0,), 100, 100)]
+    settings = {"data.tile_bytes": 2.5e7, "energy.compute_w": 1, "training.objective": "accuracy"}
+    reference = run_pass_job(tmp_path, faults, **settings, **{"ground.archive": False})
+    budget_wh = 1.5 * reference.leader.committed.spent_wh
+    assert run_pass_job(tmp_path, faults, **settings).leader.committed.spent_wh > 2 * budget_wh
+    cluster = run_pass_job(tmp_path, faults, **settings, **{"training.energy_budget_wh": budget_wh})
+    assert len(list_versions(cluster)) == len(list_versions(reference))
+
+
 def list_step_sizes(cluster):
     return [len(outcome.applied) for outcome in list_outcomes(cluster) if outcome.applied]
 
@@ -164,9 +259,9 @@ def discard_valid_update(patch):
 
 def omit_decoding_time(patch):
     @wrap_function(patch, SessionScheduler, "build_schedule")
-    def build_schedule(original, scheduler):
+    def build_schedule(original, scheduler, *arguments):
         scheduler._ground_s /= 2
-        return original(scheduler)
+        return original(scheduler, *arguments)
 
 
 def step_before_buffer_is_full(patch):

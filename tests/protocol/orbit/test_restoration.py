@@ -17,11 +17,13 @@ from support.orbit_jobs import (
 from support.orbit_scripts import extend_job, list_holders, list_station_rows, run_planned_job
 
 from orbital_rebalancer.base.ranges import clip_ranges
+from orbital_rebalancer.planning import restoration_planner
 from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
 from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan
 from orbital_rebalancer.records.store import get_segment_name, list_segments
 from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
+from orbital_rebalancer.training.plateau import Plateau, PlateauDetector
 
 pytestmark = pytest.mark.simulated
 
@@ -62,6 +64,12 @@ def test_no_uplink_is_refused_if_the_confirmation_is_lost(tmp_path, monkeypatch)
     assert all(commit.reported[1] for plan, commit in epochs if len(plan.shipments))
 
 
+@pytest.fixture
+def _postpone_restorations(monkeypatch):
+    """Let the job expect its target up to the horizon, as it does in the first half."""
+    monkeypatch.setattr(restoration_planner, "MAX_POSTPONED_SHARE", 1.0)
+
+
 def run_extended_job(directory, rate_bps=1e9, faults=()):
     """sat1 loses its tiles under the first lease, which ends at the first horizon."""
     settings = write_contacts(directory, list_station_rows("gs0", [2, 3], rate_bps))
@@ -78,6 +86,7 @@ def run_extended_job(directory, rate_bps=1e9, faults=()):
 @pytest.mark.parametrize(
     "options", [{}, {"rate_bps": 2e7}, {"faults": [build_fault("crash", (1,), 105, 9000)]}]
 )
+@pytest.mark.usefixtures("_postpone_restorations")
 def test_lost_tiles_do_not_delay_the_next_lease(tmp_path, options):
     cluster = run_extended_job(tmp_path, **options)
     assert len(list_holders(cluster)) == 2
@@ -86,6 +95,7 @@ def test_lost_tiles_do_not_delay_the_next_lease(tmp_path, options):
 
 
 @pytest.mark.parametrize(("rate_bps", "missing_count"), [(1e9, 0), (2e7, 0), (2e6, 40)])
+@pytest.mark.usefixtures("_postpone_restorations")
 def test_extension_restores_tiles_if_that_is_brief(tmp_path, rate_bps, missing_count):
     cluster = run_extended_job(tmp_path, rate_bps)
     assert cluster.leader.committed.restorable_counts.sum() == missing_count
@@ -154,19 +164,66 @@ def skip_training(machine):
     return machine._report_if_complete()
 
 
-@pytest.mark.parametrize(("tile_bytes", "expected_lease_count"), [(2e6, 2), (1e8, 1)])
-def test_leader_of_a_fixed_duration_returns_its_lease_for_a_brief_restoration(
-    tmp_path, tile_bytes, expected_lease_count
-):
-    settings = {"training.objective": "accuracy", "training.horizon_s": 300}
-    job = build_mesh_job(
-        tmp_path, **settings, **{"data.tile_bytes": tile_bytes, "planner.policy": "none"}
-    )
-    cluster = build_cluster(job, [build_fault("wipe_disk", (1,), 40, 40)], job.planner)
+FIXED_DURATION = {"training.objective": "accuracy"}
+UNREACHED_TARGET = {"training.target_accuracy": 0.99}
+
+
+def run_with_wiped_disk(directory, settings, faults=()):
+    defaults = {"training.horizon_s": 300, "data.tile_bytes": 2e6, "planner.policy": "none"}
+    job = build_mesh_job(directory, **defaults | settings)
+    cluster = build_cluster(job, [build_fault("wipe_disk", (1,), 40, 40), *faults], job.planner)
     while cluster.run_step():
         pass
     assert get_violation_codes(cluster) == set()
     assert any(len(commit.lost) for commit in list_records(cluster, Commit))
-    leases = [item for item in list_records(cluster, Lease) if item.time_s < 250]
-    assert [item.reason for item in leases].count("granted") == expected_lease_count
+    return cluster
+
+
+def list_grant_times_s(cluster):
+    return [item.time_s for item in list_records(cluster, Lease) if item.reason == "granted"]
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_lease_count"),
+    [
+        ({}, 2),
+        ({"data.tile_bytes": 1e8}, 2),
+        ({"training.energy_budget_wh": 1e4}, 2),
+        ({"data.tile_bytes": 1e9}, 1),
+    ],
+    ids=["brief uplink", "uplink of 32 s", "ample budget", "uplink past the horizon"],
+)
+def test_leader_of_a_fixed_duration_returns_its_lease_for_a_restoration(
+    tmp_path, settings, expected_lease_count
+):
+    cluster = run_with_wiped_disk(tmp_path, FIXED_DURATION | settings)
+    assert sum(time_s < 250 for time_s in list_grant_times_s(cluster)) == expected_lease_count
     assert cluster.leader.committed.ownership.is_missing.any() == (expected_lease_count == 1)
+
+
+def test_leader_returns_its_lease_again_after_a_failed_restoration(tmp_path):
+    plans = list_records(run_with_wiped_disk(tmp_path, FIXED_DURATION), Plan)
+    schedule = next(plan.schedule for plan in plans if len(plan.shipments))
+    fault = build_fault("partition", (1,), schedule.start_s, schedule.deadline_s)
+    cluster = run_with_wiped_disk(tmp_path, FIXED_DURATION, [fault])
+    assert len(list_grant_times_s(cluster)) == 3
+    assert_all_tiles_are_held(cluster)
+
+
+def test_job_that_misses_its_target_restores_tiles_in_the_second_half_of_the_horizon(tmp_path):
+    cluster = run_with_wiped_disk(tmp_path, UNREACHED_TARGET)
+    assert list_records(cluster, Finish)[0].status == "horizon"
+    assert list_grant_times_s(cluster)[1] > 150
+    assert_all_tiles_are_held(cluster)
+
+
+def test_plateau_under_a_lease_is_followed_by_the_restoration(tmp_path, monkeypatch):
+    @wrap_function(monkeypatch, PlateauDetector, "add_version")
+    def add_version(_, self, version):
+        return Plateau(0.5, 10) if version.time_s > 80 else None
+
+    settings = {"training.stop_on_plateau": True, "training.horizon_s": 3000}
+    cluster = run_with_wiped_disk(tmp_path, UNREACHED_TARGET | settings)
+    assert list_records(cluster, Finish)[0].status == "plateau"
+    assert cluster.leader.committed.time_s < 300
+    assert_all_tiles_are_held(cluster)

@@ -17,7 +17,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_ground_contacts,
     require_training_speed,
 )
-from orbital_rebalancer.planning.spending import require_budget
+from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.exchange import ExchangeState
 from orbital_rebalancer.records.recipe import Recipe
@@ -90,10 +90,17 @@ class FedBuffPlanner:
         if snapshot.time_s >= state.next_transfer_s and len(state.buffer) < step_size:
             schedule, next_transfer_s = self._transfers.schedule_epoch(snapshot)
             state = replace(state, next_transfer_s=next_transfer_s)
+        if schedule is not None:
+            try:
+                require_budget(training.energy_budget_wh, world, snapshot, schedule)
+            except EnergyBudgetError:  # The sessions may still fit.
+                schedule = None
         if schedule is None:
             costs = self.costs if snapshot.round_count else self._first_costs
             scheduler = SessionScheduler(scenario, world, costs, snapshot, state, step_size)
-            schedule = scheduler.build_schedule()
+            min_time_s = max(state.next_transfer_s, snapshot.time_s)
+            restoration_s = self._transfers.find_restoration_s(snapshot, min_time_s)
+            schedule = scheduler.build_schedule(restoration_s)
         require_budget(training.energy_budget_wh, world, snapshot, schedule)
         return schedule
 

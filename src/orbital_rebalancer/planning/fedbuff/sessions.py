@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -111,7 +111,8 @@ class SessionScheduler:
         self._ground_s = scenario.ground.round_overhead_s + self._cost.server_s + MARGIN_S
         self._tile_counts, self._step_size = snapshot.held_counts.sum(axis=1), step_size
 
-    def build_schedule(self) -> Schedule:
+    def build_schedule(self, restoration_s: float) -> Schedule:
+        """The epoch ends by restoration_s, or else as soon as the updates on their way allow."""
         start_s, training = self._snapshot.time_s, self._scenario.training
         missing_count = self._step_size - len(self._state.buffer)
         min_deadline_s = start_s + self._ground_s
@@ -129,6 +130,9 @@ class SessionScheduler:
             deadline_s = arrivals_s[missing_count - 1] + self._ground_s + MARGIN_S
         sessions = self._fit_sessions(sessions, deadline_s)
         next_s = min(map(self._find_next_session_s, sessions), default=math.inf) + MARGIN_S
+        begun = (item for item in sessions if item.update_epoch and item.start_s < restoration_s)
+        ends_s = (self._find_earliest_arrival_s(item) + self._ground_s for item in begun)
+        next_s = min(next_s, max(restoration_s, max(ends_s, default=0.0)) + MARGIN_S)
         if max(next_s, min_deadline_s) < deadline_s - self._ground_s:
             sessions = self._fit_sessions(sessions, deadline_s := max(next_s, min_deadline_s))
         return self._convert_sessions(sessions, deadline_s)
@@ -179,7 +183,9 @@ class SessionScheduler:
     ) -> _Session | None:
         snapshot, client = self._snapshot, self._state.clients[satellite]
         update_epoch, start_s = int(client["update_epoch"]), snapshot.time_s
-        if update_epoch:
+        if overdue_epoch := int(client["overdue"]["epoch"]):
+            update_epoch = overdue_epoch
+        elif update_epoch:
             training = client["start_s"], client["end_s"], client["pass_end_s"]
             start_s = max(start_s, self._get_due_s(satellite, *training))
         is_poll = bool(snapshot.silent[satellite]) or satellite in snapshot.unconfirmed
@@ -235,7 +241,8 @@ class SessionScheduler:
         client, tile_count = self._state.clients[satellite], int(self._tile_counts[satellite])
         session.byte_count = session.sample_count = 0
         session.slice_s = session.training_s = 0.0
-        if session.is_poll or not tile_count:
+        # A slice deletes every update but the requested one, and one may follow an overdue update.
+        if session.is_poll or not tile_count or client["overdue"]["epoch"]:
             return
         session.first_byte = int(client["byte_count"]) if client["base_epoch"] else 0
         rest_count = self._broadcast_byte_count - session.first_byte
@@ -260,6 +267,10 @@ class SessionScheduler:
             session.sample_count = int(min(min_count + further_count, max_count))
             work = cost.fixed_sample_cost + cost.sample_cost * session.sample_count
             session.training_s = float(work / speed)
+
+    def _find_earliest_arrival_s(self, session: _Session) -> float:
+        """Return the report_arrival_s of session without its slice."""
+        return replace(session, slice_s=0.0).report_arrival_s
 
     def _find_pass_end_s(self, session: _Session) -> float:
         """Follow the contacts that continue session's downlink, for at most MAX_PASS_S."""
@@ -286,6 +297,7 @@ class SessionScheduler:
         """Return when the satellite could need another session, and so another epoch."""
         if not session.sample_count:
             is_done = not ((session.byte_count and session.has_ending_contact) or session.is_poll)
+            is_done = is_done and not self._state.clients["overdue"]["epoch"][session.satellite]
             ground_s = self._ground_s * bool(session.update_epoch)
             return math.inf if is_done else session.report_arrival_s + ground_s
         start_s, pass_end_s = session.plan_arrival_s, self._find_pass_end_s(session)

@@ -15,7 +15,9 @@ def advance_exchange(
 ) -> ExchangeState:
     """Return state after epoch, which began with model version.
 
-    A planned training counts as begun even without a report, so that no later one overlaps it.
+    A session without a report may or may not have reached its satellite. Its training counts as
+    begun, so that no later one overlaps it. Its requested update and the confirmed part of its
+    uplink are kept, since the satellite holds both in either case.
     """
     clients, exchange = state.clients.copy(), schedule.exchange
     trainings = {row[0]: row[1:] for row in schedule.training.tolist()}
@@ -26,12 +28,16 @@ def advance_exchange(
         client["session_s"] = schedule.deadline_s
         base_version = version if base_epoch == epoch else client["base_version"]
         if update_epoch and reported[satellite]:
-            client["update_epoch"] = 0
+            client["overdue"] = 0, 0, 0
+            client["update_epoch"] *= client["update_epoch"] != update_epoch
         if satellite in trainings:
+            if client["update_epoch"]:
+                last_epoch = client["last_epoch"] or epoch
+                client["overdue"] = client["update_epoch"], client["update_version"], last_epoch
             client["start_s"], client["end_s"] = trainings[satellite]
             client["update_epoch"], client["update_version"] = epoch, base_version
-            client["base_epoch"] = client["last_epoch"] = 0
-            client["pass_end_s"] = pass_end_s
+            client["last_epoch"], client["pass_end_s"] = 0, pass_end_s
+            client["base_epoch"] *= not reported[satellite] and client["base_epoch"] == base_epoch
         elif satellite in outcome.confirmed:
             client["base_epoch"], client["base_version"] = base_epoch, base_version
             client["byte_count"] = stop_byte

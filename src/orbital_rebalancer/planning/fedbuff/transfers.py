@@ -3,6 +3,7 @@
 They have no sessions, because their forests use the same ground links.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -12,6 +13,8 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.forecast.snapshots import apply_transfers, delay_snapshot
+from orbital_rebalancer.planning.leadership.lease_planner import needs_restoration
+from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.policies.registry import build_policy, read_table_counts
 from orbital_rebalancer.planning.redistribution import count_free_tiles
 from orbital_rebalancer.planning.restoration_planner import (
@@ -23,6 +26,7 @@ from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.spending import compute_restoration_budget
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.exchange import SESSION, Exchange
@@ -34,6 +38,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 EPOCH_S = 30.0
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
+SLOT_S = 10.0
+"""The resolution of the search for the next contact with an owner of missing tiles."""
 
 
 class TransferScheduler:
@@ -81,6 +87,9 @@ class TransferScheduler:
         # Tiles that arrive before the report need no further epoch for their handoff.
         departures_s = draft.forest.departures_s[: world.satellite_count].clip(snapshot.time_s)
         routing, deadline_s = replace(routing, window_end_s=departures_s), draft.forest.deadline_s
+        if snapshot.missing_counts.any() and not needs_restoration(self._scenario, snapshot):
+            max_wh = compute_restoration_budget(self._scenario.training, snapshot)
+            routing = replace(routing, max_restored_tile_wh=max_wh / snapshot.missing_counts.sum())
         plan = FlowPlan()
         if demand is not None:
             plan = self._router.solve(demand, routing, snapshot.time_s, deadline_s)
@@ -92,6 +101,19 @@ class TransferScheduler:
         exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
         reason = demand.reason if demand else None
         return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
+
+    def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
+        """Return when the ground next reaches an owner of missing tiles, from min_time_s on.
+
+        The search covers the longest epoch of sessions. Return infinity without such a time.
+        """
+        is_owner = snapshot.missing_counts.any(axis=1) & ~snapshot.silent
+        if not is_owner.any() or min_time_s >= self._world.contacts.end_s:
+            return math.inf
+        span_s, later = self._scenario.training.contact_wait_s, replace(snapshot, time_s=min_time_s)
+        timeline = build_timeline(self._world, later, span_s, math.ceil(span_s / SLOT_S))
+        slots = np.flatnonzero(timeline.compute_ground_rates()[:, is_owner].any(axis=1))
+        return float(timeline.bounds_s[slots[0]]) if len(slots) else math.inf
 
     def _compute_demand(self, snapshot: PlannerInput) -> Demand | None:
         """Return the policy's demand once the open transfers are complete, unless it is empty."""

@@ -172,8 +172,8 @@ class DownlinkScheduler:
         labels = label_components(links.select(is_open), len(world.node_names))
         is_later = (links.target >= count) & np.isin(labels[links.source], labels[count:])
         ends_s = np.maximum(links.start_s * ~is_open, plan_end_s) + window_s
-        last_uplink_s = (plan_end_s + self._scenario.training.horizon_s) / 2  # A receipt follows.
-        ends_s = np.where(links.source >= count, ends_s.clip(max=last_uplink_s), ends_s)
+        if has_uplinks:  # Their receipts need a later plan, and a free downlink for its reports.
+            ends_s = ends_s.clip(max=(plan_end_s + self._scenario.training.horizon_s) / 2)
         links = links._replace(end_s=np.minimum(links.end_s, ends_s.clip(max=world.contacts.end_s)))
         return links.select(is_open | is_later)
 

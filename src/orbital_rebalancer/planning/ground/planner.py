@@ -16,7 +16,10 @@ from orbital_rebalancer.planning.ground.rounds import (
     count_balanced_tiles,
 )
 from orbital_rebalancer.planning.leadership.lease_planner import build_idle_schedule
-from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+from orbital_rebalancer.planning.restoration_planner import (
+    RestorationPlanner,
+    may_postpone_restoration,
+)
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MAX_WAIT_S,
@@ -39,7 +42,7 @@ MIN_RETRY_S = 5.0
 POLL_INTERVAL_S = 600.0
 """A plan goes to every satellite in reach this often, to learn of captures or of lost tiles."""
 MIN_POLL_COUNT = 10
-"""A shorter job with a fixed duration polls this many times, so that it can restore in time."""
+"""A shorter job polls this many times per horizon, so that it can restore tiles in time."""
 MIN_AWAITED_SHARE = 0.01
 """An idle epoch lasts until the ground's tiles have grown by this share."""
 
@@ -67,12 +70,19 @@ class GroundPlanner:
         self.scenario, self.world, self.profile = scenario, world, profile
         self.rounds = RoundScheduler(scenario, profile)
         self._downlinks = DownlinkScheduler(scenario, world)
-        self._restores_tiles = scenario.training.has_fixed_duration and scenario.ground.archive
-        """Only a job with a target can postpone its restorations until after the training."""
-        interval_s = (
-            scenario.training.horizon_s / MIN_POLL_COUNT if self._restores_tiles else math.inf
-        )
-        self._poll_s = min(max(interval_s, MIN_RETRY_S), POLL_INTERVAL_S)
+
+    def _needs_loss_reports(self, time_s: float) -> bool:
+        """Return whether the job polls for lost tiles, since it may not do so after a target."""
+        scenario, training = self.scenario, self.scenario.training
+        may_lose_tiles = training.has_fixed_duration or scenario.faults.has_faults
+        is_postponed = may_postpone_restoration(training, time_s)
+        return scenario.ground.archive and may_lose_tiles and not is_postponed
+
+    def _choose_poll_interval(self, time_s: float) -> float:
+        if not self._needs_loss_reports(time_s):
+            return POLL_INTERVAL_S
+        interval_s = self.scenario.training.horizon_s / MIN_POLL_COUNT
+        return min(max(interval_s, MIN_RETRY_S), POLL_INTERVAL_S)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """No satellite has an update to collect again."""
@@ -128,9 +138,11 @@ class GroundPlanner:
             backlog_count = max(round(MAX_BACKLOG_RATIO * balanced_count), MIN_BACKLOG_COUNT)
             max_count = min(max_count, backlog_count)
         max_count = math.ceil(max_count / len(intact_counts))
-        polls_all = self._restores_tiles or snapshot.captures is not None
+        poll_s = self._choose_poll_interval(time_s)
+        polls_all = self._needs_loss_reports(time_s) or snapshot.captures is not None
         polls_all = polls_all and time_s >= state.next_poll_s
-        has_uplinks = self._restores_tiles and time_s >= state.next_restoration_s
+        is_postponed = may_postpone_restoration(self.scenario.training, time_s)
+        has_uplinks = not is_postponed and time_s >= state.next_restoration_s
         has_uplinks = has_uplinks and bool(snapshot.missing_counts[~snapshot.silent].any())
         schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
         if schedule is not None and has_uplinks:  # Such epochs take at most half of the time.
@@ -139,12 +151,12 @@ class GroundPlanner:
         if schedule is not None:
             transfers = add_scheduled_transfers(snapshot.open_transfers, schedule, snapshot.epoch)
             later = replace(snapshot, open_transfers=transfers)
-            state.next_poll_s = time_s + self._poll_s if polls_all else state.next_poll_s
+            state.next_poll_s = time_s + poll_s if polls_all else state.next_poll_s
         if schedule is not None and len(schedule.transfers):
             state.last_transfer_s = time_s
         else:
             retry_s = max(BACKOFF_SHARE * (time_s - state.last_transfer_s), MIN_RETRY_S)
-            retry_s = min(retry_s, self._poll_s)
+            retry_s = min(retry_s, poll_s)
         state.next_plan_s = min(self._downlinks.find_next_opening(later), time_s + retry_s)
         if count_class_tiles(later).max() >= max_count:
             pause_s = min(SUPPLIED_PAUSE_SHARE * time_s, MAX_SUPPLIED_PAUSE_S)

@@ -37,6 +37,11 @@ class Timeline(NamedTuple):
         """Return, for each slot and satellite, the sum of values over its component."""
         return np.asarray(np.bincount(self.labels.ravel(), values.ravel())[self.labels], float)
 
+    def compute_ground_rates(self) -> FloatArray:
+        """Return the uplink rate of each satellite's component, or 0 if that has no downlink."""
+        has_downlink = self.sum_components(self.downlink_bps) > 0
+        return np.asarray(self.sum_components(self.uplink_bps) * has_downlink)
+
 
 def build_timeline(
     world: World, snapshot: PlannerInput, span_s: float, slot_count: int, is_lasting: bool = False

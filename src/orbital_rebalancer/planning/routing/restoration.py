@@ -21,12 +21,12 @@ def restore_missing_tiles(
 ) -> RoutingState:
     """Reserve restorations for the emptiest satellite and its rarest class first.
 
-    Return state without the reserved tiles in its missing_counts.
+    Return state without the reserved tiles in its missing_counts, and without their energy.
     """
     held_counts, missing_counts = state.held_counts, state.missing_counts.copy()
     links, channels = reservations.links, reservations.channels
     node_count, costs = reservations.node_count, reservations.costs
-    stations = range(len(held_counts), node_count)
+    stations, spare_wh = range(len(held_counts), node_count), state.max_restoration_wh
     for _ in range(MAX_PASS_COUNT):
         if max_tile_count <= 0 or not len(targets := np.flatnonzero(missing_counts.any(1))):
             break
@@ -38,9 +38,13 @@ def restore_missing_tiles(
         for target in targets[np.argsort(held_counts[targets].sum(1), kind="stable")].tolist():
             path = [channels[contact] for contact in paths.trace_path(stations, target)[1]]
             missing = missing_counts[target]
-            for class_index in np.lexsort((missing, held_counts[target])).tolist() if path else ():
-                max_count = int(min(missing[class_index], max_tile_count))
+            tile_wh = max(sum(channel.transmit_wh + channel.receive_wh for channel in path), 1e-30)
+            if not path or tile_wh > state.max_restored_tile_wh:
+                continue
+            for class_index in np.lexsort((missing, held_counts[target])).tolist():
+                max_count = int(min(missing[class_index], max_tile_count, spare_wh / tile_wh))
                 count = reservations.reserve_transfer(path, class_index, max_count)
                 missing[class_index] -= count
                 max_tile_count -= count
-    return replace(state, missing_counts=missing_counts)
+                spare_wh -= count * tile_wh
+    return replace(state, missing_counts=missing_counts, max_restoration_wh=spare_wh)

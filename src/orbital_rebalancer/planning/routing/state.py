@@ -1,5 +1,7 @@
 """The resources that an epoch leaves for transfers."""
 
+import math
+
 import msgspec
 import numpy as np
 
@@ -34,6 +36,10 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     """Return an empty plan only if nothing can move within one orbital period."""
     leader: int | None = None
     """The leading satellite. If set, no ground link is usable."""
+    max_restoration_wh: float = math.inf
+    """What all satellites together may spend on new restorations."""
+    max_restored_tile_wh: float = math.inf
+    """No restoration takes a route on which one tile costs more."""
 
 
 def build_routing_state(

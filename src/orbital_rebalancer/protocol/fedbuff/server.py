@@ -148,7 +148,7 @@ class FedBuffServer:
                 header.model_version if base_epoch == plan.epoch else int(client["base_version"]),
                 first_byte,
                 update_epoch,
-                (int(client["last_epoch"]) or plan.epoch) if is_watched else 0,
+                (state.get_update(send.target, update_epoch)[1] or plan.epoch) if is_watched else 0,
             )
             assert isinstance(send.message, PlanMessage)
             message = replace(send.message, header=replace(header, session=order), first_piece=data)
@@ -173,24 +173,25 @@ class FedBuffServer:
         assert schedule.exchange, "the caller completes the other commits"
         messages = sorted(self._messages, key=lambda message: (message.time_s, message.source))
         self._messages, arrivals, confirmed, diverged_count = [], [], [], 0
+        update_epochs = dict(schedule.exchange.sessions[["satellite", "update_epoch"]].tolist())
         for message in messages:
             satellite, report = message.source, message.session
             assert report is not None
             confirmed += [satellite] * report.has_slice
             diverged_count += report.has_diverged
             if message.last_piece is not None:
-                client = state.clients[satellite]
                 update = BufferedUpdate(
                     satellite=satellite,
-                    epoch=int(client["update_epoch"]),
-                    base_version=int(client["update_version"]),
+                    epoch=update_epochs[satellite],
+                    base_version=state.get_update(satellite, update_epochs[satellite])[0],
                     checksum=report.checksum,
                     ranges=report.ranges,
                 )
                 arrivals.append(update)
                 self._updates[update.key] = message.last_piece
         buffer, discards = yield from self._fill_buffer(committed, (*state.buffer, *arrivals))
-        outcome, size = ExchangeOutcome(discards=discards), schedule.exchange.step_size
+        outcome = ExchangeOutcome(discards=discards)
+        size = schedule.exchange.step_size or self._buffer_size
         if diverged_count:
             commit = replace(commit, diverged_count=diverged_count)
         elif schedule.recipe and len(buffer) >= size:
