@@ -20,6 +20,7 @@ from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.execution.bursts import BitFlips, LinkBursts, SatelliteOutages
 from orbital_rebalancer.execution.fault_gate import FaultGate, TrueWorld
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
+from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.execution.throttle import count_finished_samples
 from orbital_rebalancer.planning.leadership.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
@@ -308,4 +309,6 @@ class Job:
             get_link_factors=self.true_world.rates.get_link,
             downlink_end_s=find_ground_end_s(self.world, is_uplink=False),
             disk_faults_end_s=self.disk_faults_end_s,
+            scheduled_faults=self.faults,
+            list_attempt_faults=partial(list_attempt_faults, self),
         )

@@ -1,9 +1,11 @@
 """Seeded random faults, aimed at the transfers, partial sums and commits of a plan."""
 
+from typing import Protocol
+
 import numpy as np
 
 from orbital_rebalancer.constellation.income import HOUR_S
-from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.schedule import Schedule
@@ -15,6 +17,17 @@ TRANSFER_SHARE = 0.75
 COORDINATOR_SHARE = 0.1
 """Share of crashes and pauses that strike the leader."""
 MAX_PARTITION_SHARE = 0.25
+
+
+class FaultyJob(Protocol):
+    """The attributes of a Job that its faults depend on."""
+
+    @property
+    def scenario(self) -> Scenario: ...
+    @property
+    def world(self) -> World: ...
+    @property
+    def role_faults(self) -> dict[int, Fault]: ...
 
 
 def _resolve_roles(fault: Fault, schedule: Schedule) -> Fault:
@@ -35,7 +48,7 @@ def _resolve_roles(fault: Fault, schedule: Schedule) -> Fault:
     return Fault(time_s, fault.kind, targets, None in nodes, duration_s)
 
 
-def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[str, Fault]:
+def list_attempt_faults(job: FaultyJob, effect: BeginAttempt | AdvanceClock) -> dict[str, Fault]:
     """Return by id the faults that depend on the plan: random ones, and those aimed at a role."""
     if isinstance(effect, AdvanceClock):
         return {}

@@ -13,9 +13,10 @@ from support.orbit_jobs import (
 )
 
 import orbital_rebalancer
+from orbital_rebalancer.execution import random_faults
 from orbital_rebalancer.protocol.messages import NodeReport
 from orbital_rebalancer.protocol.satellite.sum_relay import truncate_reports
-from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
 
 SETTINGS = {
@@ -145,6 +146,70 @@ def test_absent_host_leaves_mission_time_for_resume(tmp_path, monkeypatch, fault
     committed = run_to_target(tmp_path, faults).leader.committed
     assert committed.silent[1]
     assert max_time_s / 2 < committed.time_s < max_time_s
+
+
+@pytest.mark.simulated
+def test_satellite_whose_process_restarts_after_the_target_is_restored(tmp_path, monkeypatch):
+    """Its absence spans two epochs, which is longer than training.max_contact_wait_s."""
+    epochs = []
+
+    @wrap_function(monkeypatch, InProcessCluster, "_begin_attempt")
+    def stop_satellite(original, self, effect):
+        conditions = original(self, effect)
+        if effect.plan.schedule.is_restoration and len(epochs) < 2:
+            epochs.append(effect.plan.epoch)
+            self._executor.down_satellites.add(1)
+        return conditions
+
+    faults, settings = [build_fault("wipe_disk", (1,), 25, 25)], {"training.max_contact_wait_s": 5}
+    assert_all_tiles_are_held(run_to_target(tmp_path, faults, **settings))
+    assert len(epochs) == 2
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", ["wipe_live_disk", "stale_live_disk"])
+def test_disk_fault_during_the_last_poll_is_restored(tmp_path, kind):
+    """The report of that epoch precedes the damage. The old copy lacks the tiles from sat1."""
+    settings = {"planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy"}
+    time_s = run_to_target(tmp_path, [], **settings).leader.committed.time_s - 10
+    cluster = run_to_target(tmp_path, [build_fault(kind, (3,), time_s, 2 * time_s)], **settings)
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+@pytest.mark.simulated
+def test_random_fault_that_strikes_after_its_epoch_is_restored(tmp_path, monkeypatch):
+    """A random fault with an old copy strikes up to faults.random_max_duration_s after its plan."""
+    time_s = run_to_target(tmp_path, []).leader.committed.time_s - 10
+
+    @wrap_function(monkeypatch, random_faults, "draw_faults")
+    def draw_late_fault(_, scenario, plan, *arguments):
+        fault = build_fault("wipe_live_disk", (1,), time_s, time_s)
+        return {"random-1-0": fault} if plan.epoch == 1 else {}
+
+    cluster = run_to_target(tmp_path, [])
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert_all_tiles_are_held(cluster)
+
+
+@pytest.mark.simulated
+def test_disk_fault_between_two_passes_is_restored(tmp_path):
+    """sat0 has reported after the target. Its disk fails while the job awaits the pass of sat1."""
+    rows = ["gs0,sat0,0,200,1e9", "gs0,sat0,1000,1200,1e9", "gs0,sat2,0,9000,1e9"]
+    rows += ["gs0,sat1,700,900,1e9", "gs0,sat3,0,9000,1e9"]
+    settings = write_contacts(tmp_path, rows, satellites=()) | {"training.max_contact_wait_s": 20}
+    cluster = run_to_target(tmp_path, [build_fault("wipe_disk", (0,), 400, 400)], **settings)
+    assert cluster.leader.committed.version_s < 170
+    assert_all_tiles_are_held(cluster)
+
+
+@pytest.mark.simulated
+def test_small_battery_is_not_left_idle_by_long_restoration_epochs(tmp_path):
+    """sat1 can receive a few tiles with a full battery, and recharges within 30 s."""
+    settings = {"energy.battery_wh": 48.2, "energy.initial_wh": 48.2, "data.tile_bytes": 1e9}
+    settings |= {"energy.allowance_wh_per_orbit": 1000, "training.horizon_s": 1500}
+    cluster = run_to_target(tmp_path, [build_fault("wipe_disk", (2,), 25, 25)], **settings)
+    assert_all_tiles_are_held(cluster)
 
 
 @pytest.mark.processes

@@ -31,10 +31,10 @@ def find_stop(
     silent = np.array([is_silent, False])
     state = SimpleNamespace(silent=silent, ownership=Ownership.from_counts(counts[0]))
     state.retained, state.captures = build_retained([]), None
-    state.restorable_counts, state.has_archive = counts[1], True
+    state.restorable_counts, state.has_archive, state.suspects = counts[1], True, silent
     eligible = ~silent & ~np.isin(np.arange(2), standbys)
     schedule = SimpleNamespace(sample_counts=counts[0], eligible=eligible, standbys=standbys)
-    schedule.get_recipe, schedule.ground_round = Recipe, None
+    schedule.get_recipe, schedule.ground_round, schedule.start_s = Recipe, None, 0.0
     schedule.get_trainer_counts = counts[0].copy
     plan = SimpleNamespace(schedule=schedule)
     rule = StoppingRule(load_scenario(None, overrides), state)

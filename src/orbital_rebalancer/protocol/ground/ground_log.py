@@ -49,6 +49,7 @@ class GroundLog(LogFold):
         self._resolver = ChainResolver()
         self.committed = CommittedState.from_genesis(config.genesis)
         self.stopping = StoppingRule(config.scenario, self.committed, config.disk_faults_end_s)
+        self.stopping.add_faults(config.scheduled_faults)
         self.server = VersionStore(config.model, config.evaluate, config.start_evaluation)
         self.journal = ServiceJournal()
         budget_wh = config.scenario.training.energy_budget_wh
@@ -101,6 +102,10 @@ class GroundLog(LogFold):
         if isinstance(entry.record, Limits):
             self.suspended_finish = None
         self.journal.add_entry(entry, payload)
+        if isinstance(plan := entry.record, Plan):
+            tag = Tag(self._term, plan.epoch, plan.attempt)
+            attempt = BeginAttempt(tag, plan, self.journal.earlier_deadline_s)
+            self.stopping.add_faults(self._config.list_attempt_faults(attempt).values())
         if self.meter is not None:
             self.meter.add_entry(entry)
         if isinstance(entry.record, Commit) and entry.record.leader is not None:

@@ -1,15 +1,17 @@
 """What a leader needs to know about the job, on the ground or in orbit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.true_rates import FactorProfile
+from orbital_rebalancer.protocol.effects import BeginAttempt
 from orbital_rebalancer.protocol.leading.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.leading.model_server import ModelConfig
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.models.model import Model
 
@@ -44,6 +46,9 @@ class LeaderConfig:
     """The contact or sunlight table lets no report arrive after this time."""
     disk_faults_end_s: float | None
     """Until then, if ever, a fault of the scenario can destroy tiles. See StoppingRule."""
+    scheduled_faults: Iterable[Fault]
+    list_attempt_faults: Callable[[BeginAttempt], dict[str, Fault]]
+    """Only StoppingRule learns of these faults, and uses them only after the target."""
     get_link_factors: Callable[[int, int], FactorProfile | None] = lambda *_: None
     """Of the true rate between two nodes. Only the time service reads them, to time the parcels."""
     start_evaluation: Callable[[Float32Array], PendingRecalls] | None = None

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from orbital_rebalancer.protocol.state.retention import (
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
 from orbital_rebalancer.training.plateau import PlateauDetector, VersionResult
@@ -28,6 +29,8 @@ Stop = tuple[FinishStatus, str]
 CHANCE_ACCURACY_FACTOR = 1.5
 SETTLED_SHARE = 0.95
 """Rounds count toward a plateau only once the reports cover this share of the captures."""
+MIN_ABSENCE_S = 300.0
+"""An absent satellite is awaited at least this long, since its process may only be restarting."""
 _MISSING_COUNT = re.compile(r"\d+(?= missing tiles| tiles are not restored)")
 
 
@@ -67,6 +70,10 @@ class StoppingRule:
         """Whether silence may have a cause outside the scenario, which can also replace a disk."""
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         """The satellites that may have lost tiles which the job can still restore or return."""
+        self._pending_faults: list[Fault] = []
+        """The damaging faults after the last commit, the latest first."""
+        self._damaged: BoolArray = np.zeros_like(committed.silent)
+        """The satellites without a complete report from an epoch after their last disk fault."""
         self._provisional_losses: dict[int, tuple[int, Ranges]] = {}
         """By satellite, the epoch and lost tiles of a report after its last committed one."""
         self._unsearched: BoolArray = np.zeros_like(committed.silent)
@@ -95,11 +102,20 @@ class StoppingRule:
 
     @property
     def awaits_only_tiles(self) -> bool:
-        """Whether the next epoch only polls and restores: after the target, or without any tile."""
+        """Whether the next epoch only polls and restores: after training, or without any tile."""
         committed = self._committed
         has_tiles = committed.has_archive or committed.ownership.counts[0].any()
         has_tiles = has_tiles or committed.ownership.ground_counts.any()
-        return self.is_restoring or (not has_tiles and self.awaits_satellites)
+        is_idle = self.is_restoring or self._restores_after_plateau
+        return is_idle or (not has_tiles and self.awaits_satellites)
+
+    @property
+    def _restores_after_plateau(self) -> bool:
+        """Whether a plateau has ended the training, and a responsive satellite lacks tiles."""
+        committed = self._committed
+        if self._plateau is None or self.is_restoring:
+            return False
+        return bool(committed.restorable_counts[~committed.suspects].any())
 
     @property
     def awaits_satellites(self) -> bool:
@@ -113,6 +129,16 @@ class StoppingRule:
 
     def note_unscheduled_fault(self) -> None:
         self._has_unscheduled_faults = True
+
+    def add_faults(self, faults: Iterable[Fault]) -> None:
+        """Once one of faults has damaged a disk, the job cannot finish without a later report."""
+        if damaging := [fault for fault in faults if fault.kind in DAMAGING_FAULT_KINDS]:
+            self._pending_faults += damaging
+            self._pending_faults.sort(key=lambda fault: -fault.time_s)
+
+    def _apply_faults(self, time_s: float) -> None:
+        while self._pending_faults and self._pending_faults[-1].time_s < time_s:
+            self._damaged[list(self._pending_faults.pop().targets)] = True
 
     def build_restoration_snapshot(self, committed: CommittedState) -> PlannerInput:
         """Return the snapshot of committed for an epoch that only polls and restores."""
@@ -128,14 +154,16 @@ class StoppingRule:
         """Return the satellites that may report lost tiles, return them, or need a restoration.
 
         Mission time does not repair a host, and `resume` needs some to restore its tiles. Absent
-        satellites are therefore awaited only for contact_wait_s. The others, which they may cut
-        off, are then awaited for half of the time up to the horizon.
+        satellites are therefore awaited only for MIN_ABSENCE_S or contact_wait_s. The others, which
+        they may cut off, are then awaited for half of the time up to the horizon.
         """
         committed = self._committed
         first_absence_s = min(self._absent_since_s.values(), default=math.inf)
         if 2 * committed.time_s >= first_absence_s + self._settings.horizon_s:
             return set()
         is_awaited = self._unreported | committed.restorable_counts.any(axis=1)
+        if self.is_restoring and self._damaged.any():
+            is_awaited |= self._damaged & _find_replaceable(committed)
         missing = list_intervals(committed.ownership, committed.ownership.is_missing)
         for satellite, (_, lost) in self._provisional_losses.items():
             if not committed.has_archive:  # Only a retained or a transferred tile has a copy.
@@ -145,7 +173,7 @@ class StoppingRule:
             is_awaited[satellite] |= bool(subtract_ranges(lost, missing))
         is_awaited |= self._unsearched & committed.ownership.is_missing.any()
         awaited = {*np.flatnonzero(is_awaited).tolist(), *(row[2] for row in self._find_copies())}
-        expired_s = committed.time_s - self._settings.contact_wait_s
+        expired_s = committed.time_s - max(self._settings.contact_wait_s, MIN_ABSENCE_S)
         return awaited - {
             node for node, since_s in self._absent_since_s.items() if since_s <= expired_s
         }
@@ -157,8 +185,13 @@ class StoppingRule:
             commit.returns or len(self._committed.ledger.list_locked_ranges())
         ):
             self._lost_copies |= {row for row in copies if commit.reported[row[2]]}
+        # A fault damages its disk at the end of its epoch, so only a later report shows the loss.
+        self._apply_faults(plan.schedule.start_s)
         self._update_awaited_reports(commit)
-        self._committed, self._plateau = committed, None
+        self._apply_faults(committed.time_s)
+        self._committed = committed
+        if commit.leader is not None or commit.get_round() is not None:
+            self._plateau = None
         self._may_have_losses |= bool(len(commit.lost))
         self._has_silence |= bool(commit.silent.any())
         if commit.get_round() is not None and not self.is_restoring:
@@ -173,6 +206,7 @@ class StoppingRule:
             self._unreported |= commit.silent & ~previous.silent & _find_replaceable(previous)
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete
+        self._damaged &= ~is_complete
         self._possibly_leased &= ~commit.reported | (commit.leader is not None)
         for satellite, (epoch, _) in list(self._provisional_losses.items()):
             if is_complete[satellite] and epoch <= commit.epoch:
@@ -221,7 +255,7 @@ class StoppingRule:
     def find_stop(self, read_clock_s: Callable[[], float]) -> Stop | None:
         """Return why no epoch follows the last commit, or None if one does."""
         committed = self._committed
-        if self.is_restoring:
+        if self.is_restoring or self._restores_after_plateau:
             if self._restoration_start_clock_s is None:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
@@ -232,7 +266,7 @@ class StoppingRule:
                 return self.build_stop("reached", f"cluster.restoration_timeout_s = {timeout_s:g}")
         if committed.time_s >= self._settings.horizon_s:
             return self._build_horizon_stop()
-        return self._plateau
+        return None if self._restores_after_plateau else self._plateau
 
     def _find_copies(self) -> set[tuple[int, int, int]]:
         """Return the copies of missing tiles that other satellites may still hold."""
@@ -244,7 +278,9 @@ class StoppingRule:
         return self._build_horizon_stop() if deadline_s > self._settings.horizon_s else None
 
     def build_stop(self, status: FinishStatus, reason: str) -> Stop:
-        """Return status and reason. After the target, reason only ends the restoration."""
+        """Return status and reason. After the training, reason only ends the restoration."""
+        if self._plateau is not None and self._restores_after_plateau:
+            return self._plateau
         if not self.is_restoring:
             return status, reason
         if missing_count := self._count_missing_tiles():
