@@ -9,6 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.mapped_arrays import build_row_verifier, verify_array
 from orbital_rebalancer.base.processes.parallel import map_in_threads
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
@@ -59,6 +60,7 @@ class TileArchive:
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
         self.class_offsets = compute_class_offsets(self.label_counts)
         self._images = dataset.training_images
+        self._verify_images = build_row_verifier(self._images)
         self._tile_images = dataset.tile_images
         self._salt = compute_splitmix64(scenario.seed)
         self.initial_counts = self.label_counts * (not is_captured)
@@ -99,7 +101,9 @@ class TileArchive:
         if self._tile_images is None:
             self._write_random_crops(tile_ids, pixels)
         else:
-            pixels[:] = crop_center_tiles(self._images[self._tile_images[tile_ids]], self.spec)
+            indices = self._tile_images[tile_ids]
+            pixels[:] = crop_center_tiles(self._images[indices], self.spec)
+            self._verify_images(indices.tolist())
         if len(tile_ids) == 1:
             write_checksum(records[0], tile_ids.item())
         else:
@@ -113,6 +117,7 @@ class TileArchive:
         if self._tile_images is not None or rendering_cost < product_count:
             return self._render_digests
         table = _tabulate_digests(self._images.reshape(len(self._images), -1), self._transforms)
+        verify_array(self._images)
 
         def look_up_digests(tile_ids: IntArray) -> Digests:
             images, transforms = self._draw_crops(tile_ids.view(np.uint64))
@@ -147,10 +152,12 @@ class TileArchive:
         else:
             columns = self._draw_crops(tile_ids.view(np.uint64))
             crops = zip(*(column.tolist() for column in columns), strict=True)
-        images = self._images.reshape(len(self._images), -1)
+        images, used_indices = self._images.reshape(len(self._images), -1), set()
         for row, (image, transform) in enumerate(crops):
             offset, layout = self._transforms[transform]
             images[image, offset:].take(layout, None, pixels[row], "wrap")  # "raise" would copy
+            used_indices.add(image)
+        self._verify_images(used_indices)
 
 
 def _tabulate_digests(images: ByteArray, transforms: list[tuple[int, IntArray]]) -> Digests:

@@ -12,16 +12,17 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_128, xxh3_128_digest, xxh3_128_hexdigest
+from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.legacy_readers import (
     is_legacy_reading,
     is_orientation_ignored,
     is_resuming,
 )
+from orbital_rebalancer.base.mapped_arrays import FileMapping, map_descriptor, verify_array
 from orbital_rebalancer.base.processes.system_limits import (
     Limit,
     list_address_space_limits,
@@ -128,6 +129,11 @@ class Dataset:
     captures: CaptureSchedule | None = None
     """Set by place_tiles if the satellites capture their tiles during the job."""
 
+    def verify_pixels(self) -> None:
+        """Call this after any use of the pixels that base/mapped_arrays.py has not verified."""
+        for pixels in self.training_images, self.validation.tiles, self.test.tiles:
+            verify_array(pixels)
+
 
 class _CacheRecord(msgspec.Struct):
     spec: TileSpec
@@ -169,17 +175,28 @@ def _load_cached_dataset(
                 key = xxh3_128_hexdigest(key.encode())
     with lock_entry(key) as entry:
         path = entry / _CACHE_FILE
-        with suppress(FileNotFoundError, ValueError):  # absent or empty
-            # Mapped pages, unlike allocated ones, add nothing to the cost of a fork.
-            content = np.memmap(path, mode="r").data
-            if content[:_DIGEST_BYTES] == xxh3_128_digest(content[_DIGEST_BYTES:]):
-                return _decode_dataset(content[_DIGEST_BYTES:], manifest)
+        if (mapping := _map_cache_entry(path)) is not None:
+            return _decode_dataset(mapping, manifest)
         chunks = _build_cache_entry(data, manifest, initial_ranges)
         reserve_space(entry, sum(map(len, chunks)))
-        publish_file(path, (_hash_chunks(chunks).digest(), *chunks))
+        digest = _hash_chunks(chunks).digest()
+        for chunk in chunks:
+            verify_array(np.frombuffer(chunk, np.uint8))
+        publish_file(path, (digest, *chunks))
         del chunks
         trim_heap()
-        return _decode_dataset(np.memmap(path, mode="r").data[_DIGEST_BYTES:], manifest)
+        if (mapping := _map_cache_entry(path)) is None:
+            raise ResourceError(f"{path} does not read back as it was written. Check its disk.")
+        return _decode_dataset(mapping, manifest)
+
+
+def _map_cache_entry(path: Path) -> FileMapping | None:
+    """Return None unless path is intact. Mapped pages add nothing to the cost of a fork."""
+    with suppress(FileNotFoundError, ValueError), path.open("rb") as file:  # absent or empty
+        mapping = map_descriptor(file.fileno())
+        if mapping.record_digests(str(path), _DIGEST_BYTES) == mapping[:_DIGEST_BYTES]:
+            return mapping
+    return None
 
 
 def _hash_chunks(chunks: Iterable[bytes | memoryview]) -> xxh3_128:
@@ -222,9 +239,12 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
     return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 
 
-def _decode_dataset(payload: memoryview, manifest: ImageManifest | None) -> Dataset:
+def _decode_dataset(mapping: FileMapping, manifest: ImageManifest | None) -> Dataset:
+    payload = memoryview(mapping)[_DIGEST_BYTES:]
     offset = _SIZE_BYTES + int.from_bytes(payload[:_SIZE_BYTES])
-    record = msgspec.msgpack.decode(payload[_SIZE_BYTES:offset], type=_CacheRecord)
+    encoded = bytes(payload[_SIZE_BYTES:offset])
+    mapping.verify_bytes(0, min(_DIGEST_BYTES + offset, len(mapping)))
+    record = msgspec.msgpack.decode(encoded, type=_CacheRecord)
     if record.unit_error and not is_resuming():
         raise InputError(record.unit_error)
     spec, splits = record.spec, []

@@ -11,8 +11,9 @@ from numpy.typing import DTypeLike, NDArray
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.mapped_arrays import find_mapping, map_descriptor, verify_array
 from orbital_rebalancer.base.processes.system_limits import list_memory_limits
-from orbital_rebalancer.datasets.cache import check_free_space, lock_entry
+from orbital_rebalancer.datasets.cache import check_free_space, get_cache_directory, lock_entry
 
 PEAK_COPY_COUNT = 5
 """Copies of the resized images that exist at once while a data set is built."""
@@ -33,9 +34,10 @@ def allocate_array(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         tempfile.TemporaryFile(dir=entry) as file,
     ):
         check_free_space(entry, byte_count)
+        file.truncate(byte_count)
         if hasattr(os, "posix_fallocate"):  # A full disk would otherwise raise SIGBUS.
             os.posix_fallocate(file.fileno(), 0, byte_count)
-        return np.asarray(np.memmap(file, dtype, "w+", shape=shape))
+        return np.frombuffer(map_descriptor(file.fileno(), is_writable=True), dtype).reshape(shape)
 
 
 def count_chunk_images(images: NDArray[Any]) -> int:
@@ -50,6 +52,9 @@ def map_images(
     results = allocate_array((len(indices), *example.shape[1:]), example.dtype)
     for first in range(0, len(indices), step):
         results[first : first + step] = function(images[indices[first : first + step]])
+    verify_array(images)
+    if (mapping := find_mapping(results)) is not None:
+        mapping.record_digests(f"A temporary file in {get_cache_directory()}")
     return results
 
 

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.jobs.fingerprint import describe_settings, hash_module, hash_value
 from orbital_rebalancer.jobs.identity import is_resumable_key
 from orbital_rebalancer.jobs.inputs import Inputs
@@ -54,7 +54,13 @@ class SnapshotDraft:
         store = FileStore(directory.inputs)
         for name in names:
             if file := self.contents.get(name):
-                store.add_bytes(file.content, file.is_shared)
+                if store.add_bytes(file.content, file.is_shared) != name or not (
+                    store.is_intact(name)
+                ):
+                    raise ResourceError(
+                        f"{store.get_path(name)} or its source in the cache was damaged while the "
+                        "run started. Start it again."
+                    )
             elif (path := self.copied_paths.get(name)) and not store.add_file(path, name):
                 raise InputError(f"{path} was modified while the run started. Start it again.")
 
@@ -77,6 +83,7 @@ def draft_snapshot(inputs: Inputs, run_directory: Path) -> SnapshotDraft:
     """Call this after build_job, which may load further modules."""
     files, originals = _encode_inputs(inputs), inputs.originals
     file_names = {role: xxh3_128_hexdigest(file.content) for role, file in files.items()}
+    inputs.dataset.verify_pixels()
     contents = {file_names[role]: file for role, file in files.items()}
     compared_names = {role: name for role, name in file_names.items() if files[role].is_compared}
     copied_paths = {

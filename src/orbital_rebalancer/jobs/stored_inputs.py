@@ -33,8 +33,8 @@ class StoredInputs(Inputs):
     manifest: Manifest
     store: FileStore
 
-    def _map_file(self, role: str) -> memoryview:
-        return self.store.map_file(self.manifest.file_names[role])
+    def _read_file(self, role: str) -> memoryview:
+        return self.store.read_file(self.manifest.file_names[role])
 
     def _build_trainer(self) -> Trainer:
         scenario = self.scenario
@@ -42,7 +42,7 @@ class StoredInputs(Inputs):
             path = str(self.store.get_path(name))
             scenario = replace(scenario, training=replace(scenario.training, initial_model=path))
         trainer = build_validated_trainer(scenario, self.dataset, self.has_legacy_layout)
-        trainer.import_initial_weights(encoding.decode_weights(self._map_file(encoding.WEIGHTS)))
+        trainer.import_initial_weights(encoding.decode_weights(self._read_file(encoding.WEIGHTS)))
         trainer.has_unknown_split = self.tables.has_unknown_split
         return trainer
 
@@ -51,7 +51,7 @@ class StoredInputs(Inputs):
 
     @cached_property
     def tables(self) -> encoding.JobTables:
-        return encoding.decode_tables(self._map_file(encoding.TABLES))
+        return encoding.decode_tables(self._read_file(encoding.TABLES))
 
     @property
     def notices(self) -> tuple[str, ...]:
@@ -90,7 +90,7 @@ def require_same_settings(scenario: Scenario, directory: RunDirectory, manifest:
 
 
 def _build_world(scenario: Scenario, store: FileStore, manifest: Manifest) -> World:
-    content = store.map_file(manifest.file_names[encoding.CONSTELLATION])
+    content = store.read_file(manifest.file_names[encoding.CONSTELLATION])
     return rebuild_world(scenario, encoding.decode_constellation(content, scenario))
 
 
@@ -114,7 +114,7 @@ def load_stored_inputs(
         serve_stored_code(manifest.code, store, relocation.relocate_code),
     ):
         with enter_stage("Reading the stored inputs"):
-            tables = encoding.decode_tables(store.map_file(manifest.file_names[encoding.TABLES]))
+            tables = encoding.decode_tables(store.read_file(manifest.file_names[encoding.TABLES]))
             inputs = StoredInputs(
                 scenario,
                 _build_world(scenario, store, manifest),

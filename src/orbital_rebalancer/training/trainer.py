@@ -9,6 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.mapped_arrays import verify_array
 from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
@@ -111,7 +112,9 @@ class Trainer:
     def predict_logits(self, parameters: Float32Array, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C], without logit adjustment."""
         self.model.parameters[:] = parameters
-        return self.model.compute_logits(tiles)
+        logits = self.model.compute_logits(tiles)
+        verify_array(tiles)
+        return logits
 
     def evaluate(self, parameters: Float32Array, tiles: ByteArray, labels: IntArray) -> FloatArray:
         """Return each class's recall (0 if it has no tile). Their mean is balanced accuracy."""
@@ -127,7 +130,9 @@ class Trainer:
         self.model.parameters[:] = parameters
         worker_count = int(len(tiles) * self.model.layout.forward_flops / MIN_FLOPS_PER_WORKER)
         starts = range(0, len(tiles), EVALUATION_CHUNK_SIZE)
-        return np.concatenate(map_in_workers(predict_classes, starts, worker_count))
+        predictions = np.concatenate(map_in_workers(predict_classes, starts, worker_count))
+        verify_array(tiles)
+        return predictions
 
     def compute_recalls(self, predictions: IntArray, labels: IntArray) -> FloatArray:
         is_correct = predictions == labels

@@ -11,6 +11,7 @@ from functools import cached_property, partial
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.mapped_arrays import verify_array
 from orbital_rebalancer.base.processes.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
@@ -50,6 +51,7 @@ def render_tile_pool(scenario: Scenario, dataset: Dataset, world: World) -> Byte
         ranks = np.arange(tile_count) * np.maximum(sizes, tile_count) // tile_count
         tile_ids = sizes.cumsum(axis=0) - sizes + ranks % np.maximum(sizes, 1)
         images = dataset.training_images[dataset.tile_images.take(tile_ids.ravel(), mode="clip")]
+        verify_array(dataset.training_images)
         return crop_center_tiles(images, spec).reshape(spec.class_count, tile_count, -1)
     counts = np.full((1, spec.class_count), tile_count)
     scenario = apply_overrides(scenario, {"data.plane_images": False})
@@ -145,4 +147,5 @@ class Trial:
             ):
                 chunk = tiles[start : start + EVALUATION_CHUNK_SIZE]
                 logits.append(self._trainer.model.compute_logits(chunk).copy())
+        verify_array(tiles)
         return self._trainer.compute_recalls(np.concatenate(logits).argmax(axis=1), labels)

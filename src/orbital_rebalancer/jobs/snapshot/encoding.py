@@ -27,6 +27,8 @@ from orbital_rebalancer.training.models.model import NamedArrays
 CONSTELLATION, TABLES, DATASET = "constellation", "tables", "data set"
 WEIGHTS, INITIAL_MODEL = "weights", "initial model"
 """Roles in Manifest.file_names. Each array of the data set has a role of its own."""
+_PIXEL_ROLES = ("training images", "validation tiles", "test tiles")
+"""Only these may exceed the memory, so only these stay mapped."""
 
 
 class JobTables(msgspec.Struct, frozen=True):
@@ -166,11 +168,11 @@ def encode_dataset(dataset: Dataset) -> dict[str, EncodedFile]:
 
 def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
     """Return the stored data set, without the notices and ids that only a first start needs."""
-    stored = msgspec.msgpack.decode(store.map_file(file_names[DATASET]), type=_StoredDataset)
-    arrays = {
-        role: _view_array(header, store.map_file(file_names[role]))
-        for role, header in stored.headers.items()
-    }
+    stored = msgspec.msgpack.decode(store.read_file(file_names[DATASET]), type=_StoredDataset)
+    arrays = {}
+    for role, header in stored.headers.items():
+        load_file = store.map_file if role in _PIXEL_ROLES else store.read_file
+        arrays[role] = _view_array(header, load_file(file_names[role]))
     captures = None
     if "capture times" in arrays:
         captures = CaptureSchedule(arrays["capture counts"], arrays["capture times"])

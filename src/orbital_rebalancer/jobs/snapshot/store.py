@@ -1,7 +1,6 @@
 """The files of a snapshot. Each is named by the hash of its content, and never changes."""
 
 import hashlib
-import mmap
 import os
 import re
 from collections.abc import Container, Iterable, Iterator
@@ -14,6 +13,7 @@ from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import ResourceError
 from orbital_rebalancer.base.files import PRIVATE_MODE, publish_file, replace_file, sync_path
+from orbital_rebalancer.base.mapped_arrays import map_descriptor
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 
 FILE_NAME_PATTERN = re.compile(r"[0-9a-f]{32}")
@@ -52,11 +52,22 @@ class FileStore:
         return has_content(self.get_path(name), name)
 
     def map_file(self, name: str) -> memoryview:
-        """Return the read-only content. Unlike allocated pages, it adds nothing to a fork."""
-        with self.get_path(name).open("rb") as file:
+        """Like read_file, without memory. Verify each use, as base/mapped_arrays.py describes."""
+        with (path := self.get_path(name)).open("rb") as file:
             if not os.fstat(file.fileno()).st_size:
-                return memoryview(b"")
-            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+                return self.read_file(name)
+            mapping = map_descriptor(file.fileno())
+        self._require_digest(name, mapping.record_digests(str(path)).hex())
+        return memoryview(mapping)
+
+    def read_file(self, name: str) -> memoryview:
+        """Return the read-only content. Raise ResourceError if it is damaged."""
+        self._require_digest(name, xxh3_128_hexdigest(data := self.get_path(name).read_bytes()))
+        return memoryview(data)
+
+    def _require_digest(self, name: str, digest: str) -> None:
+        if digest != name:
+            raise ResourceError(f"{self.get_path(name)} is damaged. `resume` restores it.")
 
     def add_bytes(self, data: bytes | memoryview, is_shared: bool = False) -> str:
         """Store data, and return its name.
