@@ -59,7 +59,7 @@ By proportion, 15,000 satellites with 20,000 tiles each need 2.4 GB and 10 core-
 ## What it costs
 - The term of a class sum has 32 bits that depend on the pixels, not 64. A change of one byte is always found. A change of several is
   missed with a probability of 2^-32, or at worst 2^-25 if every byte changes by 128. Moved tiles keep their 64-bit checksum as well.
-- A bad 4 KiB sector in segment 0 destroys 512 tiles instead of 6 or 7.
+- A bad 4 KiB sector in segment 0 destroyed 512 tiles instead of 6 or 7, until the store [repaired it](bugs/bad-sector-destroys-references.md).
 - A store is useless without the run's images. `resume` verifies and restores those as before.
 - The table grows with the fourth power of `data.tile_size`, since both the crops and their pixels grow with its square. By that
   rule it takes about a minute of CPU time at 64 pixels, where the records would have taken 147 GB.
@@ -76,4 +76,4 @@ None of these options was built, and their sizes are computed.
 | One XOR sector for each store | 0 for one bad sector | Only 2.5% more disk. But segment 0 would no longer be an array of rows, which the store, `check`, the fault injector, the simulator and the fault audit each assume. |
 | Render a tile whose reference is unreadable | 0 | A disk that fails every read would keep all its tiles, and `check` would lack their terms of the class sums. |
 
-The XOR sector is the one to build if real disks ever make this matter.
+The XOR sector seemed the one to build. A variant of the last row [was built instead](bugs/bad-sector-destroys-references.md).

@@ -9,6 +9,7 @@ import pytest
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
 from orbital_rebalancer.checker.tiles.stores import DirectoryFiles, StoreFormat, verify_store
+from orbital_rebalancer.records.history import FileDamaged
 from orbital_rebalancer.records.references import build_references, compute_digests
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums, list_id_runs
@@ -155,33 +156,82 @@ def test_an_unindexed_segment_of_references_yields_only_its_intact_tiles(tmp_pat
     assert_intact_tiles(tmp_path, store, [(0, 10), (40, 60)])
 
 
-@pytest.mark.parametrize("sector", [0, 1, 2])
-def test_a_bad_sector_costs_only_the_tiles_of_its_references(tmp_path, monkeypatch, sector):
-    records = np.zeros((1300, RECORD_BYTE_COUNT), np.uint8)
-    tile_ids, preadv = np.arange(len(records)), os.preadv
-    get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
-    build_references(tile_ids, compute_digests(records[:, :-8])).tofile(
-        tmp_path / "segment-0.tiles"
+def write_large_segment(directory, tile_count):
+    """Return the records and the references of the tiles [0, tile_count)."""
+    records = np.random.default_rng(1).integers(
+        256, size=(tile_count, RECORD_BYTE_COUNT), dtype="u1"
     )
+    tile_ids = np.arange(tile_count)
+    get_stored_checksums(records)[:] = compute_checksums(records, tile_ids)
+    references = build_references(tile_ids, compute_digests(records[:, :-8]))
+    references.tofile(directory / "segment-0.tiles")
+    return records, references
+
+
+def make_sector_unreadable(monkeypatch, path, sector):
+    preadv, inode = os.preadv, path.stat().st_ino
+    path.with_name("link").hardlink_to(path)  # No new file gets the inode.
 
     def read_buffers(descriptor, buffers, position):
         """As on Linux, a read is first short, and then fails."""
+        if os.fstat(descriptor).st_ino != inode:
+            return preadv(descriptor, buffers, position)
         if position // SECTOR_BYTES == sector:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         limit = sector * SECTOR_BYTES - position if position < sector * SECTOR_BYTES else None
         return preadv(descriptor, [buffers[0][:limit]], position)
 
     monkeypatch.setattr(os, "preadv", read_buffers)
+
+
+def verify_large_store(directory, tile_count):
+    store_format, ranges = StoreFormat(RECORD_BYTE_COUNT, True), [(0, tile_count)]
+    return verify_store(DirectoryFiles(directory), ranges, [0, tile_count], store_format, None)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize(
+    ("tile_count", "sector", "content"),
+    [
+        *((1300, sector, content) for sector in range(3) for content in (None, b"\0", b"\xa5")),
+        (300, 0, None),
+        (1025, 2, b"\0"),
+    ],
+)
+def test_a_bad_sector_costs_no_tile(tmp_path, monkeypatch, tile_count, sector, content, is_running):
+    """A content of None is unreadable."""
+    (records, references), events = write_large_segment(tmp_path, tile_count), []
+    path, everything = tmp_path / "segment-0.tiles", [(0, tile_count)]
+    disk, render_tiles = DirectoryDisk(tmp_path), records.__getitem__
+    store = TileStore(disk, 0, RECORD_BYTE_COUNT, events.append, render_tiles=render_tiles)
+    store.recover(everything, must_verify=True)
+    if content is None:
+        make_sector_unreadable(monkeypatch, path, sector)
+    else:
+        with path.open("r+b") as file:
+            offset = file.seek(sector * SECTOR_BYTES)
+            file.write(content * min(SECTOR_BYTES, references.nbytes - offset))
+    if not is_running:
+        store.recover(everything, must_verify=True)
+    assert np.array_equal(store.read_tiles(everything), records)
+    assert store.held == everything
+    assert store.verify_disk()
+    assert FileDamaged(0, path.name) in events
+    pieces, evidence = verify_large_store(tmp_path, tile_count)
+    assert pieces == [(0, tile_count, references.sum())]
+    assert not evidence.has_bad_tiles
+
+
+@pytest.mark.parametrize("sector", [0, 1, 2])
+def test_a_bad_sector_of_a_full_disk_costs_only_its_tiles(tmp_path, monkeypatch, sector):
+    records, _ = write_large_segment(tmp_path, 1300)
+    make_sector_unreadable(monkeypatch, tmp_path / "segment-0.tiles", sector)
     store, everything = build_store(tmp_path, records), [(0, len(records))]
     store.recover(everything, must_verify=False)
+    store.disk.is_full = True
     assert store.read_tiles(everything) is None
-    pieces, evidence = verify_store(
-        DirectoryFiles(tmp_path),
-        everything,
-        [0, 1300],
-        StoreFormat(RECORD_BYTE_COUNT, True),
-        None,
-    )
+    pieces, evidence = verify_large_store(tmp_path, len(records))
+    tile_ids = np.arange(len(records))
     expected = list_id_runs(tile_ids[tile_ids // 512 != sector])
     assert store.held == [piece[:2] for piece in pieces] == expected
     assert evidence.has_bad_tiles

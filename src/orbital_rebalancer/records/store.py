@@ -26,6 +26,8 @@ from orbital_rebalancer.records.log import Admission
 JOURNAL_NAME = "journal-v1"
 NEW_JOURNAL_NAME = "new-journal"
 """A journal that is being written, and then replaces JOURNAL_NAME."""
+NEW_REFERENCES_NAME = "new-references"
+"""The same for a repaired segment 0."""
 SELF_TEST_NAME = "self-test"
 CLIENT_STATE_PREFIX = "client-state-"
 PART_PREFIX = "part-"
@@ -34,7 +36,7 @@ SEGMENTS_PER_EPOCH = 1000
 _SEGMENT_NAME = re.compile(r"segment-(0|[1-9][0-9]{0,17})\.tiles")
 _OTHER_NAME = re.compile(
     f"{JOURNAL_NAME}|{NEW_JOURNAL_NAME}|{SELF_TEST_NAME}|{CLIENT_STATE_PREFIX}[0-9]+"
-    f"|{PART_PREFIX}(manifests-[0-9]+|[0-9a-f]{{32}})"
+    f"|{NEW_REFERENCES_NAME}|{PART_PREFIX}(manifests-[0-9]+|[0-9a-f]{{32}})"
 )
 FRAME_HEADER = struct.Struct("<II")
 _PAYLOAD_START = re.compile(rb"(?:[\x81-\x8f]|\xde..)\xa4type", re.DOTALL)

@@ -1,5 +1,6 @@
 """A store's segment files. Each sync and each removal is recorded, for the checker."""
 
+import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -9,8 +10,13 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.base.ranges import count_tiles, list_tile_ids
 from orbital_rebalancer.base.scratch import allocate_transient
-from orbital_rebalancer.base.sectors import read_sectors
-from orbital_rebalancer.records.history import HistoryEvent, SegmentRemoved, SegmentSynced
+from orbital_rebalancer.base.sectors import SECTOR_BYTES, read_sectors
+from orbital_rebalancer.records.history import (
+    FileDamaged,
+    HistoryEvent,
+    SegmentRemoved,
+    SegmentSynced,
+)
 from orbital_rebalancer.records.references import (
     REFERENCE,
     REFERENCE_BYTES,
@@ -21,6 +27,7 @@ from orbital_rebalancer.records.references import (
     identify_references,
 )
 from orbital_rebalancer.records.store import (
+    NEW_REFERENCES_NAME,
     SEGMENTS_PER_EPOCH,
     SegmentAdded,
     get_segment_name,
@@ -36,6 +43,19 @@ from orbital_rebalancer.storage.disk import Disk
 
 _BLOCK_BYTES = 2**18
 _SEGMENT_0_NAME = get_segment_name(0)
+_SECTOR_REFERENCE_COUNT = 512 // REFERENCE_BYTES
+"""In the smallest sector that a disk can lose."""
+_MIN_OVERWRITTEN_COUNT = 16
+"""Fewer corrupt references in the file's last sector are separate errors, as of corrupt_disk."""
+
+
+def _find_lost_sectors(references: RecordArray, is_intact: BoolArray) -> BoolArray:
+    """Return which references are in a sector that has no intact one."""
+    starts = np.arange(0, len(references), _SECTOR_REFERENCE_COUNT)
+    counts = np.diff(starts, append=len(references))
+    is_zero = ~np.logical_or.reduceat(references != 0, starts)
+    is_corrupt = ~np.logical_or.reduceat(is_intact, starts) & (counts >= _MIN_OVERWRITTEN_COUNT)
+    return np.repeat(is_zero | is_corrupt, counts)
 
 
 class SegmentContents(NamedTuple):
@@ -150,6 +170,41 @@ class SegmentFiles:
         rows = np.empty((len(tile_ids), REFERENCE_BYTES), np.uint8)
         self._read_rows(0, position, rows)
         return np.asarray(identify_references(rows.view(REFERENCE)) == tile_ids)
+
+    def repair_references(self) -> bool:
+        """Compute the references of each lost sector again. Return whether any were repaired.
+
+        A sector holds hundreds of references, whose pixels are still in the data set. A file that
+        is cut, or readable without any intact reference, is no longer this store's, and stays so.
+        """
+        with contextlib.suppress(OSError):  # The tiles are then set aside.
+            if (references := self._build_repaired_references()) is not None:
+                self._record_event(FileDamaged(self._satellite, _SEGMENT_0_NAME))
+                if NEW_REFERENCES_NAME in self._disk.list_files():
+                    self._disk.remove(NEW_REFERENCES_NAME)
+                self._disk.append(NEW_REFERENCES_NAME, references.tobytes())
+                self._disk.sync_file(NEW_REFERENCES_NAME)
+                self._disk.rename(NEW_REFERENCES_NAME, _SEGMENT_0_NAME)
+                self._disk.sync_directory()
+                return True
+        return False
+
+    def _build_repaired_references(self) -> RecordArray | None:
+        tile_ids = list_tile_ids([(0, 0), *self.initial_ranges])
+        if self._render_tiles is None or not 0 < len(tile_ids) == self.count_records(0):
+            return None
+        references = np.zeros(len(tile_ids), REFERENCE)
+        read = partial(self._disk.read_into, _SEGMENT_0_NAME)
+        has_errors = read_sectors(read, 0, references.data.cast("B")).has_errors
+        is_intact = identify_references(references) == tile_ids
+        (rows,) = _find_lost_sectors(references, is_intact).nonzero()
+        is_one_bad_sector = has_errors and references.nbytes <= SECTOR_BYTES
+        if not (len(rows) and (is_intact.any() or is_one_bad_sector)):
+            return None
+        for block in np.array_split(rows, -(-len(rows) // self.block_record_count)):
+            digests = compute_digests(self._render_tiles(tile_ids[block])[:, :-CHECKSUM_BYTES])
+            references[block] = build_references(tile_ids[block], digests)
+        return references
 
     def _read_blocks(self, segment: int, record_count: int) -> Iterator[tuple[slice, ByteArray]]:
         """Yield the first record_count records. A corrupt reference gives a corrupt record."""

@@ -59,7 +59,8 @@ class TileStore:
     simulator records all of its faults, and there the evidence would excuse a missing sync.
 
     If render_tiles is given, segment 0 holds references. The store returns a rendered tile only
-    if its reference is intact, so damage to that segment destroys tiles as in any other.
+    if its reference is intact, so damage to that segment destroys tiles as in any other. Only lost
+    sectors are repaired (SegmentFiles.repair_references).
     """
 
     def __init__(
@@ -103,6 +104,8 @@ class TileStore:
         has_lost_segments = self._rebuild_index()
         indexed = self._index.ranges
         self.held = self._find_intact(indexed, must_render=False) if must_verify else indexed
+        if self._repair_references(subtract_ranges(indexed, self.held)):
+            self.held = self._find_intact(indexed, must_render=False)
         self._is_open = True
         has_damage = self.held != indexed or self._journal.has_damage
         self._record_recovery(has_damage, self._index.group_ranges())
@@ -425,12 +428,19 @@ class TileStore:
     def read_tiles(self, ranges: Ranges) -> ByteArray | None:
         """Return the verified records of ranges, or None after setting the bad ones aside."""
         records, damaged = self._read_verified(ranges)
+        if damaged and self._repair_references(damaged):
+            records, damaged = self._read_verified(ranges)
         if not damaged:
             return records
         if self.verify_disk():
             self.held = subtract_ranges(self.held, damaged)
             self._record_recovery(has_bad_tiles=True)
         return None
+
+    def _repair_references(self, damaged: Ranges) -> bool:
+        """Return whether segment 0 has tiles of damaged, and has been repaired."""
+        extents = (extent for bounds in damaged for extent in self._index.find_extents(*bounds))
+        return any(extent.segment == 0 for extent in extents) and self._files.repair_references()
 
     def stage_tiles(
         self, epoch: int, first_id: int, records: ByteArray, max_tile_count: float = math.inf
