@@ -48,6 +48,10 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """The key of the log in etcd. It is the run_id, unless a copy of the directory has forked."""
     enrollment_id: str | None = None
     """The request of an empty host, until a host that has the run grants it."""
+    reader_version: int = 8
+    """As in inputs/manifest.json, which may have to be rebuilt. Format 8 did not record it."""
+    manifest_hash: str = ""
+    """Of the files that the manifest names. It verifies a rebuilt manifest of a converted run."""
 
 
 def is_resumable_key(key: str) -> bool:

@@ -126,6 +126,8 @@ def prepare_job(
         fingerprint.code,
         encode_path(os.path.abspath(run_directory)),
         read_machine_hash(),
+        reader_version=manifest.reader_version,
+        manifest_hash=manifest.hash_file_names(),
     )
     if has_started:
         require_continuable_job(directory, options, job)

@@ -9,6 +9,7 @@ from itertools import islice
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
@@ -17,6 +18,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.jobs.identity import HostOptions, RunIdentity, read_identity
 from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.jobs.job_setup import build_fingerprint, draft_job
+from orbital_rebalancer.jobs.legacy_inputs import restore_legacy_inputs
 from orbital_rebalancer.jobs.outputs import require_empty_directory
 from orbital_rebalancer.jobs.snapshot.fetching import fetch_snapshot
 from orbital_rebalancer.jobs.snapshot.manifest import (
@@ -34,6 +36,7 @@ from orbital_rebalancer.jobs.snapshot.originals import (
 )
 from orbital_rebalancer.jobs.snapshot.store import FileStore
 from orbital_rebalancer.jobs.stored_inputs import (
+    list_changed_settings,
     list_other_settings,
 )
 from orbital_rebalancer.records.log import Genesis, decode_log_record
@@ -111,13 +114,25 @@ def _rebuild_files(scenario: Scenario, directory: RunDirectory, identity: RunIde
 
     scenario = map_paths(scenario, relocate_path)
     extend_import_path(scenario.import_directories)
-    with select_readers(manifest.reader_version if manifest else None):
-        _, draft = draft_job(load_inputs(scenario), directory.root)
+    reader_version = (manifest or identity).reader_version
+    with select_readers(reader_version, is_first_start=reader_version >= FIRST_FORMAT_VERSION):
+        inputs = restore_legacy_inputs(load_inputs(scenario), directory)
+        _, draft = draft_job(inputs, directory.root)
     if manifest is not None:
         draft.write_files(directory, list_damaged_files(directory, manifest))
         FileStore(directory.inputs).sync_names()
-    elif draft.manifest.job_id == identity.job_id:
+    elif _is_same_job(draft.manifest, identity):
+        draft.manifest = replace(
+            draft.manifest, job_id=identity.job_id, reader_version=reader_version
+        )
         draft.write_snapshot(directory)
+
+
+def _is_same_job(manifest: Manifest, identity: RunIdentity) -> bool:
+    """The id of a converted run does not follow from its manifest."""
+    changes = list_changed_settings(identity.description.settings, manifest.settings)
+    has_same_files = manifest.hash_file_names() == identity.manifest_hash
+    return manifest.job_id == identity.job_id or (has_same_files and not any(changes))
 
 
 def fetch_started_job(

@@ -92,6 +92,13 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             for relative_path, name in entry.file_names.items():
                 yield name, str(Path(entry.path, relative_path))
 
+    def hash_file_names(self) -> str:
+        """Identify the content of every file, wherever its original lies."""
+        sources = sorted((entry.module_names, entry.file_name) for entry in self.code.sources)
+        declared = [entry.file_names for entry in self.code.declared]
+        content = msgspec.json.encode((self.file_names, sources, declared), order="sorted")
+        return xxh3_128_hexdigest(content)
+
 
 class _ManifestFile(msgspec.Struct):
     checksum: str
