@@ -11,7 +11,8 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.placement import find_overpasses, place_tiles
+from orbital_rebalancer.datasets.overpasses import find_overpasses
+from orbital_rebalancer.datasets.placement import place_tiles
 from orbital_rebalancer.jobs.fingerprint import Fingerprinter
 from orbital_rebalancer.jobs.unused_keys import list_unused_key_notices, require_used_keys
 from orbital_rebalancer.scenario.loader import apply_overrides

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.landcover import draw_track_labels
 from orbital_rebalancer.datasets.skew import require_storable_counts
@@ -14,7 +15,9 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_KNOT_COUNT = 49
-TIME_STEP_COUNT = 2**20
+MAX_CELL_RATIO = 1.1
+"""The plan of a manifest has each capture within this factor of its time, or within 1.1 s."""
+TIME_STEP_COUNT, MAX_TIME_STEP_S = 2**20, 0.1
 _RANDOM_PURPOSE = int.from_bytes(b"capture")
 
 
@@ -41,8 +44,9 @@ class ImagingPlan(msgspec.Struct, frozen=True):
         def is_due(step: int) -> bool:
             return bool(self.count_due_captures(step * step_s).sum() >= total_count)
 
-        step_s = self.end_s / TIME_STEP_COUNT
-        return step_s * bisect_left(range(TIME_STEP_COUNT), True, key=is_due)
+        step_count = max(TIME_STEP_COUNT, int(self.end_s / MAX_TIME_STEP_S))
+        step_s = self.end_s / step_count
+        return step_s * bisect_left(range(step_count), True, key=is_due)
 
 
 def list_satellites(label_counts: IntArray) -> IntArray:
@@ -77,9 +81,25 @@ def draw_track_captures(
     return counts, times_s[labels.ravel().argsort(kind="stable") % count]
 
 
-def build_imaging_plan(schedule: CaptureSchedule) -> ImagingPlan:
+def _choose_uneven_knots(times_s: FloatArray) -> FloatArray:
+    """Return 0, and the first and last time of each occupied cell of a fixed geometric grid.
+
+    A capture's cell does not depend on any other capture, and no interval spans a gap.
+    """
+    times_s = np.unique(times_s[times_s > 0])
+    cells = np.floor(np.log(np.maximum(times_s, 1)) / np.log(MAX_CELL_RATIO))
+    first_indices = np.unique(cells, return_index=True)[1]
+    starts_s = np.nextafter(times_s[first_indices], 0)
+    return np.unique(np.concatenate([[0], starts_s, times_s[first_indices - 1]]))
+
+
+def build_imaging_plan(schedule: CaptureSchedule, is_even: bool = True) -> ImagingPlan:
+    """is_even states that each satellite captures at equal intervals, unlike with a manifest."""
     satellites, count = list_satellites(schedule.label_counts), len(schedule.label_counts)
-    knots_s = np.unique(np.linspace(0, schedule.times_s.max(), MAX_KNOT_COUNT))
+    if is_even or is_format_8_reading():
+        knots_s = np.unique(np.linspace(0, schedule.times_s.max(), MAX_KNOT_COUNT))
+    else:
+        knots_s = _choose_uneven_knots(schedule.times_s)
     cells = knots_s.searchsorted(schedule.times_s) * count + satellites
     counts = np.bincount(cells, minlength=len(knots_s) * count).reshape(-1, count).cumsum(axis=0)
     return ImagingPlan(knots_s.tolist(), counts.tolist())

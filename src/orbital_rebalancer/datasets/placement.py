@@ -7,6 +7,8 @@ from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
+from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.capture import (
     draw_capture_times,
@@ -16,6 +18,12 @@ from orbital_rebalancer.datasets.capture import (
 )
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.image_manifest import ImageManifest
+from orbital_rebalancer.datasets.labels import remove_zero_decimals
+from orbital_rebalancer.datasets.overpasses import (
+    MAX_TRACK_DISTANCE_KM,
+    SEARCHED_DAY_COUNT,
+    find_overpasses,
+)
 from orbital_rebalancer.datasets.regions import cluster_images
 from orbital_rebalancer.datasets.skew import (
     build_label_counts,
@@ -28,14 +36,10 @@ from orbital_rebalancer.scenario.paths import TABLE_PREFIX
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import find_names
 
-MAX_TRACK_DISTANCE_KM = 500.0
-"""From a ground track to an image: about 45 degrees off nadir at an altitude of 500 km."""
-SEARCHED_DAY_COUNT = 16
-TRACK_POINTS_PER_ORBIT = 720
-MIN_SLOT_S, MAX_SLOT_COUNT = 300.0, 300
+SLOT_S = 300.0
 """Capture times are rounded up to such slots, each of which needs one search for passes."""
-_MEAN_EARTH_RADIUS_KM = 6371.0
-_MAX_TRACK_ANGLE = MAX_TRACK_DISTANCE_KM / _MEAN_EARTH_RADIUS_KM
+_FORMAT_8_SLOT_COUNT = 300
+_SLOTS_PER_WORKER = 200
 _RANDOM_PURPOSE = int.from_bytes(b"rows")
 
 
@@ -124,6 +128,8 @@ def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntAr
     if (cells := manifest.satellites) is not None:
         names = world.node_names[: world.satellite_count]
         owners = find_names(cells, names)
+        unknown = np.flatnonzero(owners < 0)
+        owners[unknown] = find_names([remove_zero_decimals(cells[row]) for row in unknown], names)
         for row in np.flatnonzero((owners < 0) & np.array(list(map(bool, cells))))[:1]:
             suggestion = suggest_name(cells[row], names)
             manifest.reject_row(row, f"satellite = {cells[row]!r}: unknown satellite.{suggestion}")
@@ -143,12 +149,19 @@ def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntAr
         )
     ends_s = np.zeros(len(pending))
     if manifest.capture_times_s is not None and len(pending):
-        ends_s = np.nan_to_num(manifest.capture_times_s[pending]).clip(0)
-        slot_s = max(MIN_SLOT_S, ends_s.max() / MAX_SLOT_COUNT)
+        ends_s, slot_s = np.nan_to_num(manifest.capture_times_s[pending]), SLOT_S
+        if is_format_8_reading():
+            ends_s, slot_s = ends_s.clip(0), max(SLOT_S, ends_s.max() / _FORMAT_8_SLOT_COUNT)
         ends_s = np.ceil(ends_s / slot_s) * slot_s
-    for end_s in np.unique(ends_s).tolist():
-        is_due = ends_s == end_s
-        owners[pending[is_due]] = find_overpasses(coordinates_deg[is_due], world, end_s)
+    if len(order := ends_s.argsort()):
+        slots = np.split(order, np.flatnonzero(np.diff(ends_s[order])) + 1)
+        owners[pending[order]] = np.concatenate(
+            map_in_workers(
+                lambda slot: find_overpasses(coordinates_deg[slot], world, ends_s[slot[0]]),
+                slots,
+                len(slots) // _SLOTS_PER_WORKER,
+            )
+        )
     for index in np.flatnonzero(owners[pending] < 0)[:1]:
         latitude_deg, longitude_deg = coordinates_deg[index]
         manifest.reject_row(
@@ -158,35 +171,3 @@ def _find_owners(manifest: ImageManifest, rows: IntArray, world: World) -> IntAr
             f"before mission time {ends_s[index]:g}. Correct the coordinates, or set satellite.",
         )
     return owners[rows]
-
-
-def find_overpasses(coordinates_deg: FloatArray, world: World, time_s: float = 0.0) -> IntArray:
-    """Return the satellite that passes closest to each point, in the latest orbit with a pass.
-
-    The orbits end at time_s. The result is -1 for a point without a pass.
-    """
-    from scipy.spatial import KDTree
-
-    owners, pending = np.full(len(coordinates_deg), -1), np.arange(len(coordinates_deg))
-    points, period_s = _compute_unit_vectors(*coordinates_deg.T), world.tables.max_period_s
-    offsets_s = np.linspace(0, period_s, TRACK_POINTS_PER_ORBIT, endpoint=False)
-    for end_s in time_s + np.arange(0, -SEARCHED_DAY_COUNT * 86400, -period_s):
-        if not len(pending) or (subpoints := world.get_subpoints(end_s - offsets_s)) is None:
-            break
-        tracks = _compute_unit_vectors(*subpoints).reshape(-1, 3)
-        valid = np.flatnonzero(np.isfinite(tracks).all(axis=1))
-        distances, nearest = KDTree(tracks[valid], balanced_tree=False).query(
-            points[pending], distance_upper_bound=2 * np.sin(_MAX_TRACK_ANGLE / 2)
-        )
-        has_pass = np.isfinite(distances)
-        owners[pending[has_pass]] = valid[np.asarray(nearest)[has_pass]] // TRACK_POINTS_PER_ORBIT
-        # Every orbit covers the same latitudes, so no earlier one passes a point beyond them.
-        max_latitude_deg = np.nanmax(abs(subpoints[0])) + np.degrees(_MAX_TRACK_ANGLE)
-        pending = pending[~has_pass & (abs(coordinates_deg[pending, 0]) <= max_latitude_deg)]
-    return owners
-
-
-def _compute_unit_vectors(latitudes_deg: FloatArray, longitudes_deg: FloatArray) -> FloatArray:
-    latitudes, longitudes = np.radians(latitudes_deg), np.radians(longitudes_deg)
-    radii = np.cos(latitudes)
-    return np.stack([radii * np.cos(longitudes), radii * np.sin(longitudes), np.sin(latitudes)], -1)

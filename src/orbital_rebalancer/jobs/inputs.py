@@ -113,7 +113,8 @@ class Inputs:
     @cached_property
     def profile(self) -> JobProfile:
         calibration = self.pilot.calibration if self.pilot else self.tables.calibration
-        table_counts = self.tables.table_counts
+        table_counts, captures = self.tables.table_counts, self.dataset.captures
+        is_even = bool(self.scenario.data.capture_duration_s)
         return JobProfile(
             self.trainer.model.layout,
             calibration,
@@ -121,7 +122,7 @@ class Inputs:
             explain_unreachable_target(self.scenario, self.dataset, self.label_counts, calibration),
             None if table_counts is None else table_counts.tolist(),
             measure_regions(self.scenario.data, self.dataset, self.label_counts, self.world),
-            imaging=build_imaging_plan(self.dataset.captures) if self.dataset.captures else None,
+            imaging=build_imaging_plan(captures, is_even) if captures else None,
         )
 
     def with_limits(self, scenario: Scenario) -> Self:
