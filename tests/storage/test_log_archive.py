@@ -112,6 +112,57 @@ def test_damaged_archive_is_set_aside_and_fetched_again(hosts, damaged_bytes):
     assert len(list(path.parents[1].glob("0-damaged-*/entries.sqlite"))) == 1
 
 
+def damage_entry(log, index):
+    content, payload = log.archive_path.read_bytes(), PAYLOADS[index]
+    assert payload in content
+    log.archive_path.write_bytes(content.replace(payload, payload.upper()))
+
+
+def exchange_until_current(hosts, indices):
+    for _ in range(8):
+        for index in indices:
+            exchange_entries(hosts[index], index)
+    assert [read_payloads(hosts[index]) for index in indices] == [PAYLOADS] * len(indices)
+
+
+@pytest.mark.parametrize("damaged_index", [12, 34], ids=["old", "last"])
+def test_compaction_finds_a_damaged_entry_and_trimming_goes_on(hosts, damaged_index):
+    archive_on_hosts(hosts, range(3), 25, 35)
+    damage_entry(hosts[0], damaged_index)
+    with pytest.raises(LogTrimmedError, match="fetch its archive again"):
+        archive_on_hosts(hosts, [0], 38, 39, 40)
+    exchange_until_current(hosts, range(3))
+    archive_on_hosts(hosts, range(3), 40, 40)
+    assert hosts[0].get_trimmed_length() == 39
+
+
+def test_damage_to_different_entries_on_all_hosts_loses_none(hosts):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    for log, index in zip(hosts, (13, 12, 22), strict=True):
+        damage_entry(log, index)
+        with pytest.raises(LogTrimmedError):
+            read_payloads(log)
+    exchange_until_current(hosts, range(3))
+
+
+def test_host_zero_fills_its_archive_from_its_mirror(hosts, tmp_path):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    copy_log(hosts[0], tmp_path / "commit-log.sqlite")
+    hosts[0].archive_path.unlink()
+    exchange_until_current(hosts, [0])
+
+
+def test_mirror_of_another_history_fills_no_archive(hosts, tmp_path):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    with closing(SqliteLog(tmp_path / "commit-log.sqlite")) as mirror:
+        mirror.acquire_term(0, "leader 0")
+        for index in range(len(PAYLOADS)):
+            mirror.append(1, index, b"other")
+    hosts[0].archive_path.unlink()
+    exchange_entries(hosts[0], 0)
+    assert hosts[0].get_archive_length() == 0
+
+
 def test_restored_log_stays_trimmed(hosts, tmp_path):
     archive_on_hosts(hosts, range(3), 25, 35)
     copy_log(hosts[0], tmp_path / "mirror")

@@ -145,6 +145,16 @@ def open_log(
         yield _verify_rows(path, rows, on_damage), terms
 
 
+def copy_log_file(path: Path, destination: Path) -> None:
+    """Copy the SQLite log at path, to which another process may be writing."""
+    with (
+        translate_errors(path),
+        _connect_read_only(path.absolute()) as source,
+        closing(sqlite3.connect(destination)) as copy,
+    ):
+        source.backup(copy)
+
+
 def _inspect_log_tables(connection: sqlite3.Connection) -> tuple[list[Term], str]:
     """Return the terms, and the query for the entries. Both are empty while a log is created."""
     tables = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}

@@ -17,6 +17,7 @@ from orbital_rebalancer.base.processes.child_process import start_child
 from orbital_rebalancer.jobs.identity import read_identity
 from orbital_rebalancer.records.log import Genesis, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.run_files import copy_log_file
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 REQUEST_TIMEOUT_S = 3.0
@@ -70,6 +71,15 @@ def _may_lag_behind_etcd(directory: RunDirectory) -> bool:
     return not directory.commit_log.exists() or len(read_identity(directory).options.hosts) > 1
 
 
+def _copy_archive(directory: RunDirectory, copy_path: Path) -> Path | None:
+    """EtcdLog opens its archive for writing, and renames a damaged one. So it gets a copy."""
+    copy_path.parent.mkdir()
+    with contextlib.suppress(InputError):  # Without an archive, etcd may have every entry.
+        copy_log_file(directory.log_archive, copy_path)
+        return copy_path
+    return None
+
+
 def _copy_log(directory: RunDirectory, path: Path) -> None:
     """Create path, unless the log in etcd is empty. Exit with the cause of a failure."""
     from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
@@ -88,7 +98,7 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
             credentials,
             timeout_s=REQUEST_TIMEOUT_S,
             is_log_id=bool(identity.log_id),
-            archive_path=directory.log_archive,
+            archive_path=_copy_archive(directory, RunDirectory(path.parent).log_archive),
         )
         with contextlib.closing(log):
             if not log.get_length():

@@ -19,7 +19,7 @@ from orbital_rebalancer.runtime.hosts.election import read_newest_entries
 from orbital_rebalancer.runtime.processes.activity import ObserverClock
 from orbital_rebalancer.runtime.processes.leader_replay import open_leader_snapshot
 from orbital_rebalancer.runtime.processes.tasks import Task
-from orbital_rebalancer.storage.commit_log import CommitLog, LogEntry, LogUnavailableError
+from orbital_rebalancer.storage.commit_log import CommitLog, LogEntry
 from orbital_rebalancer.storage.log_snapshots import SnapshotFile
 
 if TYPE_CHECKING:
@@ -64,7 +64,7 @@ def compact_log(log: StoppedLog, commit_log: CommitLog, snapshots: Iterable[Snap
 
 
 def _run_compaction(job: Job, log: StoppedLog) -> None:
-    with contextlib.suppress(LogUnavailableError), contextlib.closing(log.open_log()) as commit_log:
+    with contextlib.closing(log.open_log()) as commit_log:
         compact_log(log, commit_log, _list_snapshots(job, log))
 
 

@@ -234,9 +234,21 @@ class EtcdLog:
             with closing(SqliteLog(path, create=False)) as archive:
                 yield archive
         except LogCorruptError as error:
-            with suppress(OSError):  # Another process has renamed it, or the disk is read-only.
-                path.parent.rename(f"{path.parent}-damaged-{time.time_ns()}")
-            raise LogTrimmedError(f"{error}. This host must fetch its archive again") from error
+            raise self.set_archive_aside(error) from error
+
+    def set_archive_aside(self, cause: LogCorruptError) -> LogTrimmedError:
+        """Rename the archive's directory, and return the error for the failed operation."""
+        assert self.archive_path is not None
+        directory = self.archive_path.parent
+        with suppress(OSError):  # Another process has renamed it, or the disk is read-only.
+            directory.rename(f"{directory}-damaged-{time.time_ns()}")
+        return LogTrimmedError(f"{cause}. This host must fetch its archive again")
+
+    def list_damaged_archives(self) -> list[Path]:
+        """Return the files that set_archive_aside has renamed."""
+        path = self.archive_path
+        assert path is not None
+        return list(path.parent.parent.glob(f"{path.parent.name}-damaged-*/{path.name}"))
 
     def get_archive_length(self) -> int:
         with suppress(LogTrimmedError), self._open_archive() as archive:
