@@ -34,6 +34,7 @@ from orbital_rebalancer.cli.output import (
 )
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
+from orbital_rebalancer.records.ground import GROUND_NAME
 from orbital_rebalancer.results.class_recalls import list_recall_warnings
 from orbital_rebalancer.results.objective import has_fixed_duration, is_successful
 
@@ -194,7 +195,12 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
             advice = "A job with a fixed duration restores no tile after its horizon."
         elif "training.horizon_s" in summary["reason"]:
             advice = f"With a later horizon (`--set training.horizon_s=SECONDS`), {advice}"
-        print_message(f"Incomplete: {missing_count:,} tiles are missing. {advice}")
+        if ground_count := summary["missing_tile_counts"].get(GROUND_NAME):
+            advice = (
+                f"The ground's files in tensors/ lack {ground_count:,} of them. Restore the files "
+                "from a backup and run `resume`, which on several hosts also fetches them. "
+            ) + advice * (ground_count < missing_count)
+        print_message(f"Incomplete: {missing_count:,} tiles are missing. {advice.strip()}")
         if unverified_count := summary.get("unverified_tile_count"):
             print_message(
                 f"{unverified_count:,} of them may be intact, but their host gave no inventory. "

@@ -193,6 +193,8 @@ class LoadTensors(Effect, frozen=True):
     """Result: the content of the tensor file name, or None if no host has an intact copy."""
 
     name: str
+    awaits_absent_hosts: bool = True
+    """False if the caller has another source for the content."""
 
 
 class AppendEntry(Effect, frozen=True):

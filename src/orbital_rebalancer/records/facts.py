@@ -79,6 +79,8 @@ class Inventories(Fact, frozen=True, kw_only=True, tag="inventories"):
     """What satellites did not debit of plans on which no leader received their report."""
     preceding_hash: bytes = b""
     """Of the log's entry before this one, so that the last entry identifies a finished log."""
+    lost_ground_tiles: tuple[tuple[int, int], ...] = ()
+    """The ids of the ground's tiles whose file host 0 lacks. It replaces an earlier entry's."""
 
 
 ChargedLoad = tuple[int, float, float, float]

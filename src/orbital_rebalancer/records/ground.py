@@ -4,11 +4,16 @@ A transfer to any station ends at the ground. The ground needs no report: its re
 has arrived by the epoch's deadline, and Commit.ground_files names the stored tiles.
 """
 
+from collections.abc import Callable
+
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges
+from orbital_rebalancer.records.tensor_files import encode_tensors, is_intact
 
+GROUND_NAME = "ground"
+"""The ground's key in a summary's missing_tile_counts."""
 TILE_IDS_NAME, RECORDS_NAME = "tile_ids", "records"
 """The tensors of a file of tiles: ascending ids, and the record (records/tiles.py) of each."""
 
@@ -29,6 +34,16 @@ class GroundFiles(msgspec.Struct, frozen=True):
     """Exactly the tiles that the commit hands off to the ground, or empty. It is never deleted."""
     buffer: str
     """What open transfers have delivered, and the client state. It replaces the previous one."""
+
+
+def rebuild_tile_file(
+    name: str, ranges: Ranges, read_records: Callable[[int, int], ByteArray]
+) -> bytes | None:
+    """Return the content of the file name, or None if read_records(first, stop) has other tiles."""
+    tile_ids = np.concatenate([np.arange(*bounds, dtype=np.int64) for bounds in ranges])
+    records = np.concatenate([read_records(*bounds) for bounds in ranges])
+    data = encode_tensors({TILE_IDS_NAME: tile_ids, RECORDS_NAME: records})
+    return data if is_intact(name, data) else None
 
 
 def select_reported(reported: BoolArray, nodes: IntArray) -> BoolArray:

@@ -23,7 +23,7 @@ class BestVersion(NamedTuple):
     validation_accuracy: float | None
     """None for version 0, the initial model. It is the result only until version 1 exists."""
     test_accuracy: float | None = None
-    """None until the model has been evaluated."""
+    """None until the model has been evaluated, and if its file is lost."""
 
 
 def read_test_curve(directory: Path) -> tuple[FloatArray, FloatArray]:

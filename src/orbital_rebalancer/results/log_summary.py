@@ -1,5 +1,6 @@
 """The tables and the summary of a run, as far as they need none of its input files."""
 
+from collections import Counter
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ from orbital_rebalancer.protocol.leading.stopping import replace_missing_count
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.ground import GROUND_NAME
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.run_files import has_started_log, read_contacts, read_world
@@ -140,10 +142,10 @@ class LogSummary:
 
     def _summarize_missing_tiles(self, missing: MissingTiles) -> dict[str, Any]:
         names, counts = self._reader.genesis.node_names, missing.ownership.counts[1].sum(axis=1)
+        owner_counts = Counter({names[index]: int(counts[index]) for index in counts.nonzero()[0]})
+        owner_counts[GROUND_NAME] += missing.ownership.missing_ground_count
         return {
-            "missing_tile_counts": {
-                names[index]: int(counts[index]) for index in counts.nonzero()[0]
-            },
+            "missing_tile_counts": dict(+owner_counts),
             "recoverable_tile_count": missing.recoverable_count,
             "unverified_tile_count": missing.unverified_count,
         }

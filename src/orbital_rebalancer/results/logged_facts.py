@@ -1,8 +1,10 @@
 """The faults, the final inventories and the charges of a run, from its commit log."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.compat.reading.bundle_loads import read_recorded_bundle_loads
 from orbital_rebalancer.records.charges import list_charged_loads
 from orbital_rebalancer.records.codec import encode
@@ -31,6 +33,8 @@ class LoggedFacts:
         """By host, the newest one that follows the last plan."""
         self.has_logged_inventories = False
         """Whether host 0 has logged the inventories that it had after the last plan."""
+        self.lost_ground_tiles: Ranges = []
+        """Of the newest Inventories entry that follows the last plan."""
         self.refusals: set[Refusal] = set()
         """Those of the commits, and those that host 0 has found in the history."""
         self.has_low_income = False
@@ -56,6 +60,7 @@ class LoggedFacts:
         elif isinstance(record, Inventories):
             self._add_inventories(record)
             self.has_logged_inventories = True
+            self.lost_ground_tiles = list(record.lost_ground_tiles)
         elif isinstance(record, Charge):
             self._charges.append(record)
         elif isinstance(record, Faults):
@@ -66,7 +71,7 @@ class LoggedFacts:
 
     def _add_plan(self, plan: Plan) -> None:
         self.inventories, self.has_logged_inventories, self._last_plan = {}, False, plan
-        hops = plan.schedule.hops
+        self.lost_ground_tiles, hops = [], plan.schedule.hops
         nodes = np.union1d(hops["source"], hops["target"])
         satellites = set(nodes[nodes < len(plan.targets)].tolist())
         satellites.update(plan.schedule.build_step_rows()["satellite"].tolist())
@@ -99,8 +104,10 @@ class LoggedFacts:
             return read_recorded_bundle_loads(self._directory)
         return list_charged_loads(self._charges)
 
-    def collect_unlogged_facts(self) -> Inventories | None:
-        """Return what the directory's history has and the log lacks, if anything."""
+    def collect_unlogged_facts(
+        self, lost_ground_tiles: Sequence[tuple[int, int]] = ()
+    ) -> Inventories | None:
+        """Return what the directory's history and lost_ground_tiles add to the log, if anything."""
         found = collect_inventories(self._directory, self._node_names, self._last_plan)
         hosts = tuple(
             host
@@ -114,8 +121,12 @@ class LoggedFacts:
         unreported = {} if has_exact_levels else self._unreported
         found_refusals = find_unreported_refusals(self._directory, unreported, self._closed_epoch)
         refusals = tuple(refusal for refusal in found_refusals if refusal not in self.refusals)
-        if hosts or faults or refusals or not self.has_logged_inventories:
-            return Inventories(hosts=hosts, faults=faults, refusals=refusals)
+        is_logged = self.has_logged_inventories and [*lost_ground_tiles] == self.lost_ground_tiles
+        if hosts or faults or refusals or not is_logged:
+            lost = tuple(lost_ground_tiles)
+            return Inventories(
+                hosts=hosts, faults=faults, refusals=refusals, lost_ground_tiles=lost
+            )
         return None
 
     def add_older_history(self) -> None:

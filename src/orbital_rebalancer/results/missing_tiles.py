@@ -59,4 +59,8 @@ def count_missing_tiles(final: CommittedState, facts: LoggedFacts) -> MissingTil
     ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
     missing = list_intervals(ownership, ownership.is_missing)
     copies = intersect_ranges(missing, merge_ranges(chain.from_iterable(intact.values())))
+    lost = np.array(
+        [(ownership.satellite_count, *bounds) for bounds in facts.lost_ground_tiles], OWNED_RANGE
+    )
+    ownership = ownership.assign_ranges(lost, lost["satellite"], True)
     return MissingTiles(ownership, count_tiles(copies), unverified_count)

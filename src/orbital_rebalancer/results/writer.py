@@ -29,8 +29,8 @@ from orbital_rebalancer.training.models.stages import expand_published_parameter
 from orbital_rebalancer.training.server_state import get_published_parameters
 
 
-def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
-    """Return the model file of a version. A lost one is rewritten from its state."""
+def _find_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes | None:
+    """Return the model file of a version, if any. A lost one is rewritten from its state."""
     if files.inline_state is not None:
         return job.export_model(get_published_parameters(files.inline_state), files.model)
     if content := store.read_file(files.model):
@@ -41,6 +41,12 @@ def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
         if is_intact(files.model, content):
             store.write_files({files.model: content})
             return content
+    return None
+
+
+def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
+    if (content := _find_model(job, store, files)) is not None:
+        return content
     raise InputError(
         f"{store.get_path(files.model)}, the resulting model, is missing or damaged. Copy it from "
         "another host or a backup, and resume the run. On several hosts, a `resume` on each of "
@@ -142,8 +148,10 @@ def _write_best_versions(
 ) -> None:
     rows = []
     for version, files in versions:
-        predictions = _predict_test_labels(job, _read_model(job, store, files))
-        accuracy = float(job.trainer.compute_recalls(predictions, job.dataset.test.labels).mean())
+        accuracy = None  # `check` reports a model that is lost.
+        if (content := _find_model(job, store, files)) is not None:
+            predictions, labels = _predict_test_labels(job, content), job.dataset.test.labels
+            accuracy = float(job.trainer.compute_recalls(predictions, labels).mean())
         rows.append(version._replace(test_accuracy=accuracy))
     with write_result(directory.root / BEST_VERSIONS_FILE) as path:
         write_table(path, BestVersion._fields, rows)

@@ -22,6 +22,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.log_guard import read_stored_payloads
 from orbital_rebalancer.results.logged_facts import LoggedFacts
 from orbital_rebalancer.results.writer import write_results
+from orbital_rebalancer.runs.ground_files import restore_ground_files
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.faults.final_faults import apply_final_faults
 from orbital_rebalancer.runtime.files.history_writer import open_idle_history, truncate_at_holes
@@ -74,12 +75,13 @@ def _write_host_inventory(job: Job, log: StoppedLog) -> None:
     wait_for_result(Task("the store verification", function, *timeouts_s))
 
 
-def _log_inventories(log: StoppedLog) -> None:
+def _log_inventories(job: Job, log: StoppedLog) -> None:
     """Append the inventories and the faults that host 0 has and its finished log lacks."""
     facts = LoggedFacts(log.directory)
     for record in map(decode_log_record, read_stored_payloads(log.directory)):
         facts.add_record(record)
-    if (inventories := facts.collect_unlogged_facts()) is not None:
+    lost_ground_tiles = restore_ground_files(job, log.directory)
+    if (inventories := facts.collect_unlogged_facts(lost_ground_tiles)) is not None:
         log.append_inventories(inventories)
 
 
@@ -87,7 +89,7 @@ def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict
     directory = log.directory
     log.copy_from_etcd()
     _write_host_inventory(job, log)
-    _log_inventories(log)
+    _log_inventories(job, log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import secrets
 import time
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
@@ -38,12 +39,14 @@ from orbital_rebalancer.runs.finishing import (
     upload_after_restart,
     write_summary,
 )
+from orbital_rebalancer.runs.ground_files import require_leader_files
 from orbital_rebalancer.runs.host_directory import (
     discard_unstarted_state,
     remove_summary,
     remove_unstarted_run,
     store_settings,
 )
+from orbital_rebalancer.runs.mirror_repair import repair_mirror
 from orbital_rebalancer.runs.older_charge import append_older_charge
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
 from orbital_rebalancer.runs.stopped_log import (
@@ -99,12 +102,15 @@ class HostStart:
         self._wait_start_s = 0.0
         self._expired_wait: Wait | None = None
         self._has_published_gauges = False
+        self._has_intact_mirror = False
+        """Whether the mirror, if any, has been verified since this host's processes last ran."""
         self._has_only_caught_up = False
         """Whether the last step with an effect has copied the log."""
 
     def decide_step(self) -> Decision:
         if self._expired_wait is not None:
             return self._expired_wait.fallback
+        self._has_intact_mirror = self._has_intact_mirror or repair_mirror(self._log)
         self._position, self._state = self._reader.read_state(
             self._log, self._identity, self._command
         )
@@ -115,6 +121,19 @@ class HostStart:
             self._wait_stage.close()
             self._wait_key = None
         return step
+
+    @contextlib.contextmanager
+    def suppress_archive_damage(self) -> Iterator[None]:
+        """Ignore the failure of a step that has set a damaged archive aside.
+
+        The next decision fetches the archive again, and a later one repeats the step.
+        """
+        had_archive = self._directory.log_archive.exists()
+        try:
+            yield
+        except InfeasibleError:
+            if not had_archive or self._directory.log_archive.exists():
+                raise
 
     def create_run(self) -> None:
         """If another host creates a run first, the next decision adopts that one."""
@@ -138,7 +157,7 @@ class HostStart:
         )
         self._log = self._log.select_log(step.run_id)
         if enrollment_id:  # First, so that other hosts can answer while this one is stopped.
-            request = enrollment_id, self._position.host_index, self._position.host_count
+            request = enrollment_id, self._log.deployment
             self._log.use_log(lambda log: request_enrollment(log, *request))
         # The command's limits may yet be refused, and the log's may be those of an earlier job.
         self._store_job(self._position.stored_limits)
@@ -191,6 +210,9 @@ class HostStart:
             log.verify_log(self._identity.job_id)
         if step.limits is not None and not self._verify_limits(step.limits):
             return
+        if log.host_count == 1:  # Otherwise the leader also has the files of the other hosts.
+            may_train = isinstance(step, SetLimits) or step.polls_satellites
+            require_leader_files(self._prepared.job, log, may_train)
         # Hosts that were started together would otherwise depose each other.
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
         if log.deployment.host_index == 0:  # A backup can have a summary although the log is open.
@@ -240,7 +262,7 @@ class HostStart:
         self._command = Command()
         remove_summary(self._directory)
         self._store_job(limits)
-        is_fresh = self._state.storage == "new"
+        is_fresh, self._has_intact_mirror = self._state.storage == "new", False
         if not is_fresh:
             self._log.discard_stale_gauges()
             if self._log.is_on_etcd:

@@ -14,6 +14,7 @@ from orbital_rebalancer.results.status import require_run_directory
 from orbital_rebalancer.runs.host_directory import open_deployment
 from orbital_rebalancer.runs.host_start import read_published_summary
 from orbital_rebalancer.runs.launch_inputs import open_inputs
+from orbital_rebalancer.runs.mirror_repair import has_damaged_mirror
 from orbital_rebalancer.runs.run import ProgressCallback, execute_steps, open_start
 from orbital_rebalancer.runs.start_reader import StartReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
@@ -101,6 +102,8 @@ def find_final_summary(
         return summary
     with open_deployment(scenario, identity.options, secret, identity.log_id) as deployment:
         log = StoppedLog(scenario, deployment, directory, range(0))
+        if has_damaged_mirror(log):
+            return None
         position, state = reader.read_state(log, identity, command)
         step = decide_start(position, state, command)
         if isinstance(step, Exit) and not (step.deletes_log and log.is_on_etcd):

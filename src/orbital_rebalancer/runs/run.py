@@ -76,35 +76,36 @@ def launch_host(
 def execute_steps(start: HostStart, on_progress: ProgressCallback) -> dict[str, Any]:
     """Execute each step that start decides, until one returns this host's summary."""
     while True:
-        match step := start.decide_step():
-            case steps.Create():
-                start.create_run()
-            case steps.Adopt():
-                start.adopt_run(step)
-            case steps.CatchUp():
-                start.catch_up(step.length)
-            case steps.FetchArchive():
-                start.fetch_archive(step)
-            case steps.Fork():
-                start.fork_log()
-            case steps.Restore():
-                start.restore_log()
-            case steps.Reopen() | steps.SetLimits():
-                start.change_limits(step)
-            case steps.Join():
-                start.join_job(step.limits, on_progress)
-            case steps.End():
-                start.end_job(step.limits)
-            case steps.Publish():
-                start.publish_summary(step.limits, on_progress)
-            case steps.Wait():
-                start.wait_for_change(step)
-            case steps.UploadResults():
-                return start.upload_results(step.limits)
-            case steps.Exit():
-                return start.read_summary(step)
-            case steps.Refuse():
-                raise start.build_error(step)
+        with start.suppress_archive_damage():
+            match step := start.decide_step():
+                case steps.Create():
+                    start.create_run()
+                case steps.Adopt():
+                    start.adopt_run(step)
+                case steps.CatchUp():
+                    start.catch_up(step.length)
+                case steps.FetchArchive():
+                    start.fetch_archive(step)
+                case steps.Fork():
+                    start.fork_log()
+                case steps.Restore():
+                    start.restore_log()
+                case steps.Reopen() | steps.SetLimits():
+                    start.change_limits(step)
+                case steps.Join():
+                    start.join_job(step.limits, on_progress)
+                case steps.End():
+                    start.end_job(step.limits)
+                case steps.Publish():
+                    start.publish_summary(step.limits, on_progress)
+                case steps.Wait():
+                    start.wait_for_change(step)
+                case steps.UploadResults():
+                    return start.upload_results(step.limits)
+                case steps.Exit():
+                    return start.read_summary(step)
+                case steps.Refuse():
+                    raise start.build_error(step)
 
 
 @contextlib.contextmanager

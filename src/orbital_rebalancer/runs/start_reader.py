@@ -23,9 +23,11 @@ from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.results.log_guard import build_violation, raise_entry_violation
 from orbital_rebalancer.results.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.results.log_summary import summarize_log
+from orbital_rebalancer.runs.ground_files import has_outdated_ground_inventory
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runtime.hosts.election import is_reopening
 from orbital_rebalancer.runtime.hosts.enrollment import grant_enrollments, request_enrollment
+from orbital_rebalancer.runtime.hosts.topology import Deployment
 from orbital_rebalancer.runtime.replication.position_file import (
     SeenEntry,
     read_position,
@@ -94,13 +96,19 @@ class StartReader:
         )
         if position.host_index or not mirror.outcome:
             return position
+        needs_inventories = False
         if position.is_published:
-            is_incomplete = bool(read_json(directory.summary)["missing_tile_counts"])
+            summary = read_json(directory.summary)
+            is_incomplete = bool(summary["missing_tile_counts"])
+            needs_inventories = command.kind == "resume" and (
+                bool(summary.get("unverified_tile_count")) or has_outdated_ground_inventory(log)
+            )
         else:
             is_incomplete = not any(directory.satellites.glob("*/segment-*"))
         return replace(
             position,
             lacks_tiles=is_incomplete or self._has_damaged_stores,
+            needs_inventories=needs_inventories,
             lacks_models=command.kind == "resume" and log.host_count > 1 and _lacks_models(log),
         )
 
@@ -171,13 +179,14 @@ class StartReader:
             state = replace(state, has_leader=not is_reopening(log))
         if position.host_count == 1 or state.run_id != position.run_id:
             return state
+        deployment = Deployment(**msgspec.structs.asdict(identity.options))
         if identity.enrollment_id is None:
-            grant_enrollments(log)
+            grant_enrollments(log, deployment)
             if state.is_archive_current and position.head_hash in (b"", state.hash_at_position):
                 log_archive.exchange_entries(log, position.host_index)
             return state
-        request = identity.enrollment_id, position.host_index, position.host_count
-        return replace(state, enrollment=request_enrollment(log, *request))
+        answer = request_enrollment(log, identity.enrollment_id, deployment)
+        return replace(state, enrollment=answer)
 
 
 @contextlib.contextmanager

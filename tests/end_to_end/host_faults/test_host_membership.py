@@ -7,7 +7,7 @@ import signal
 import pytest
 from support.commands import wait_until
 from support.etcd import SECRET
-from support.launchers import HOST_COUNT, get_outcome
+from support.launchers import HOST_COUNT, SCENARIO, build_options, find_free_hosts, get_outcome
 from support.user_projects import ALGORITHM
 
 from orbital_rebalancer.jobs.fingerprint import PACKAGE_DIRECTORY
@@ -94,3 +94,25 @@ def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement
     assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
     assert summary["restored_tile_count"] == sum(incomplete["missing_tile_counts"].values())
     assert get_outcome(summary) == get_outcome(incomplete)
+
+
+def test_launch_on_other_hosts_under_a_running_job_s_name_is_refused(
+    start_host, start_launcher, etcd_settings, reference, tmp_path
+):
+    settings = {"cluster.failure_timeout_s": 30}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    directory = tmp_path / "second"
+    arguments = ["launch", SCENARIO, "--hosts", find_free_hosts(HOST_COUNT), "--bind", "localhost"]
+    arguments += ["--index", 0, "--output", directory, "--run-name", tmp_path.name]
+    arguments += build_options(etcd_settings | settings)
+    second = start_launcher(
+        directory, *arguments, environment={"ORBITAL_REBALANCER_SECRET": SECRET}
+    )
+    second.wait(exit_status=2)
+    assert "runs with other --hosts" in second.read_stderr()
+    assert not (directory / "scenario.toml").exists()
+    for launcher in launchers:
+        launcher.release()
+    summary = launchers[0].wait()
+    assert (get_outcome(summary), summary["term_count"]) == (get_outcome(reference), 1)

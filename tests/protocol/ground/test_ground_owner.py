@@ -1,12 +1,15 @@
 """The ground as an owner of tiles, under restarts and faults."""
 
 from dataclasses import replace
+from itertools import takewhile
 
 import msgspec
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.protocol.effects import AppendEntry, StoreTensors
 from orbital_rebalancer.protocol.messages import TileChunk
+from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.ground_simulator import GROUND_OVERRIDES, build_ground_job
 
@@ -66,10 +69,59 @@ def test_tile_that_fails_its_checksum_is_not_handed_off():
     assert cluster.check_history().violations == []
 
 
-def test_lost_tile_file_stops_the_job_and_fails_the_check():
-    cluster = run_job(build_ground_job(0))
-    name = cluster.leader.committed.ground_tile_files[0]
-    del cluster.tensors.files[name], cluster.tensors.archive[name]
+def build_job_with_archive(index, has_archive):
+    job = build_ground_job(index)
+    ground = msgspec.structs.replace(job.scenario.ground, archive=has_archive)
+    return replace(job, scenario=msgspec.structs.replace(job.scenario, ground=ground))
+
+
+def delete_files(cluster, names):
+    assert names
+    for name in names:
+        del cluster.tensors.files[name], cluster.tensors.archive[name]
+
+
+def test_new_leader_rebuilds_lost_tile_files_from_the_archive():
+    reference = run_job(job := build_job_with_archive(0, True))
+    (cluster := InProcessCluster(job)).run_until_epoch(EPOCH_COUNT // 2)
+    delete_files(cluster, cluster.leader.committed.ground_tile_files)
+    cluster.restart_job()
+    cluster.run_until_epoch(EPOCH_COUNT)
+    assert get_outcome(cluster) == get_outcome(reference)
+    assert cluster.check_history().violations == []
+
+
+@pytest.mark.parametrize("index", [1, LONG_TILE_INDEX], ids=["scaffold", "long"])
+def test_lost_buffer_file_loses_no_tile_and_counts_as_a_fault(index):
+    (cluster := InProcessCluster(build_ground_job(index))).run_until_epoch(EPOCH_COUNT // 2)
+    previous = cluster.leader.committed
+    delete_files(cluster, [previous.ground_buffer_file])
+    cluster.restart_job()
+    cluster.run_until_epoch(2 * EPOCH_COUNT)
+    assert cluster.leader.committed.round_count > previous.round_count
+    assert not cluster.leader.committed.ownership.is_missing.any()
+    assert cluster.check_history().violations == []
+    faults = [event for event in cluster.events if isinstance(event, UnscheduledFault)]
+    assert [fault.name for fault in faults] == ["ground"]
+
+
+@pytest.mark.parametrize("index", [1, LONG_TILE_INDEX], ids=["scaffold", "long"])
+def test_leader_rewrites_lost_files_from_memory_before_the_job_ends(index):
+    job = build_job_with_archive(index, False)
+    (cluster := InProcessCluster(job)).run_until_epoch(EPOCH_COUNT)
+    committed = cluster.leader.committed
+    expected = {name: cluster.tensors.files[name] for name in committed.list_ground_files()}
+    delete_files(cluster, expected)
+    handler = cluster.leader._append_finish(("horizon", ""))
+    for effect in takewhile(lambda item: not isinstance(item, AppendEntry), handler):
+        if isinstance(effect, StoreTensors):
+            cluster.tensors.store_files(effect)
+    assert expected.items() <= cluster.tensors.files.items()
+
+
+def test_lost_tile_file_stops_a_job_without_an_archive_and_fails_the_check():
+    cluster = run_job(build_job_with_archive(0, False))
+    delete_files(cluster, [name := cluster.leader.committed.ground_tile_files[0]])
     assert "tensor-file-lost" in {item.code for item in cluster.check_history().violations}
     with pytest.raises(InputError, match=f"tensors/{name} is missing or damaged"):
         cluster.restart_job()

@@ -100,6 +100,8 @@ class LogReplay:
         self.last_plan: Plan | None = None
         self.final_stores: PackedDict[Ranges] | None = None
         """By satellite, the intact tiles in the Inventories entries after last_plan, if any."""
+        self.lost_ground_tiles: Ranges = []
+        """Of the newest Inventories entry."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
         self.time_s = 0.0
@@ -271,6 +273,7 @@ class LogReplay:
         self.facts[len(self.entry_terms)] = fact
         if isinstance(fact, Inventories):
             self.refusals += fact.refusals
+            self.lost_ground_tiles = list(fact.lost_ground_tiles)
             stores = self.final_stores = self.final_stores or PackedDict(Ranges)
             for host in fact.hosts:
                 stores.update((satellite, []) for satellite in host.satellites)

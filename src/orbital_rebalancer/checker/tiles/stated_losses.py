@@ -1,5 +1,6 @@
 """Compares the missing tiles and silent satellites of summary.json with the records."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from orbital_rebalancer.base.arrays import Ranges
@@ -9,6 +10,7 @@ from orbital_rebalancer.checker.log.commit_log import LogReplay
 from orbital_rebalancer.checker.summary.values import has_earlier_format
 from orbital_rebalancer.checker.tiles.ownership import Ownership
 from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles
+from orbital_rebalancer.records.ground import GROUND_NAME
 from orbital_rebalancer.records.history import Recovered
 
 
@@ -57,9 +59,9 @@ def check_stated_losses(
             names[key]: ownership.list_missing_tiles(key, present.get(key)) for key in satellites
         }
         copies = TileSet(bounds for ranges in intact.values() for bounds in ranges)
-        expected["missing_tile_counts"] = {
-            name: count_tiles(ranges) for name, ranges in missing.items() if ranges
-        }
+        counts = Counter({name: count_tiles(ranges) for name, ranges in missing.items()})
+        counts[GROUND_NAME] += count_tiles(log.lost_ground_tiles)
+        expected["missing_tile_counts"] = dict(+counts)
         expected["recoverable_tile_count"] = sum(
             count_tiles(copies.find_present(ranges)) for ranges in missing.values()
         )

@@ -5,6 +5,7 @@ continues from the log alone, and a rewound epoch has the same result.
 """
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -27,12 +28,23 @@ from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.protocol.state.transfer_ledger import TransferLedger, convert_to_handoffs
 from orbital_rebalancer.records.arrays import CONTRIBUTION, DISPATCH, FRAGMENT_COUNT
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.ground import RECORDS_NAME, TILE_IDS_NAME, GroundFiles
-from orbital_rebalancer.records.history import GroundTrained
+from orbital_rebalancer.records.ground import (
+    GROUND_NAME,
+    RECORDS_NAME,
+    TILE_IDS_NAME,
+    GroundFiles,
+    rebuild_tile_file,
+)
+from orbital_rebalancer.records.history import GroundTrained, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.store import Reservation, TransferBuffer
-from orbital_rebalancer.records.tensor_files import NamedTensors, decode_tensors
+from orbital_rebalancer.records.tensor_files import (
+    NamedTensors,
+    decode_tensors,
+    encode_tensors,
+    is_intact,
+)
 from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.client_round import compute_update
@@ -48,6 +60,10 @@ def _list_tile_ids(ranges: Ranges) -> IntArray:
     return expand_ranges(firsts, stops - firsts)
 
 
+def _unpack_records(tensors: NamedTensors) -> dict[int, ByteArray]:
+    return dict(zip(tensors[TILE_IDS_NAME].tolist(), tensors[RECORDS_NAME], strict=True))
+
+
 class GroundOwner:
     """One term's view. For an epoch: start_epoch, receive_chunk, train_round, store_tiles."""
 
@@ -58,24 +74,62 @@ class GroundOwner:
         """By id, of the owned tiles."""
         self._received: dict[int, ByteArray] = {}
         """Of the complete tiles that await their handoff."""
+        self._lost_files: list[str] = []
+        """Those whose tiles are in no file and not in _records."""
         self._buffer = TransferBuffer()
         self._client_state: NamedTensors = {}
         self._relay: TileRelay | None = None
 
     def recover_tiles(self, committed: CommittedState) -> Effects[None]:
-        """Load the files of committed. Raise InputError if no reachable host has one intact."""
-        self._server.ground_files = committed.list_ground_files()
-        for name in self._server.ground_files:
-            if (data := (yield LoadTensors(name))) is None:
-                raise InputError(
-                    f"tensors/{name} is missing or damaged on every reachable host. It holds tiles "
-                    "of the ground, so the run cannot continue until a copy of it is restored."
-                )
-            tensors, records = decode_tensors(data), self._records
-            if name == committed.ground_buffer_file:
-                self._buffer = _BUFFER_DECODER.decode(tensors[_BUFFER_NAME].tobytes())
-                self._client_state, records = select_prefix(tensors, _CLIENT_PREFIX), self._received
-            records.update(zip(tensors[TILE_IDS_NAME].tolist(), tensors[RECORDS_NAME], strict=True))
+        """Load the files of committed. A lost file of tiles is rebuilt from the ground archive."""
+        for name, ranges in committed.get_ground_tiles().items():
+            data = yield LoadTensors(name, awaits_absent_hosts=not committed.has_archive)
+            if data is None and committed.has_archive:
+                data = yield from self._rewrite_tiles(name, ranges, self._config.read_archive)
+            if data is None:
+                self._lost_files.append(name)
+            else:
+                self._records.update(_unpack_records(decode_tensors(data)))
+        if not (name := committed.ground_buffer_file):
+            return
+        if (data := (yield LoadTensors(name))) is None:
+            # The senders still own these tiles, and send them again. The client state is lost.
+            yield Record(UnscheduledFault(GROUND_NAME, f"it lost tensors/{name}"))
+            return
+        tensors = decode_tensors(data)
+        self._buffer = _BUFFER_DECODER.decode(tensors[_BUFFER_NAME].tobytes())
+        self._client_state = select_prefix(tensors, _CLIENT_PREFIX)
+        self._received = _unpack_records(tensors)
+
+    def require_tiles(self) -> None:
+        """Raise InputError if recover_tiles has found no copy of a tile that rounds could draw."""
+        if self._lost_files:
+            raise InputError(
+                f"tensors/{self._lost_files[0]} is missing or damaged on every reachable host, and "
+                "no ground archive has its tiles. The ground owns them, so the job cannot train "
+                "until a copy of that file is restored."
+            )
+
+    def repair_files(self, committed: CommittedState) -> Effects[None]:
+        """Before the job ends: verify the files of committed, and rewrite lost ones from memory."""
+
+        def read_records(first: int, stop: int) -> ByteArray:
+            return np.stack([self._records[key] for key in range(first, stop)])
+
+        for name, ranges in committed.get_ground_tiles().items():
+            if name not in self._lost_files and not (yield LoadTensors(name, False)):
+                yield from self._rewrite_tiles(name, ranges, read_records)
+        if (name := committed.ground_buffer_file) and not (yield LoadTensors(name, False)):
+            data = encode_tensors(self._pack_buffer())
+            if is_intact(name, data):
+                yield from self._server.replace_file(name, data)
+
+    def _rewrite_tiles(
+        self, name: str, ranges: Ranges, read_records: Callable[[int, int], ByteArray]
+    ) -> Effects[bytes | None]:
+        if (data := rebuild_tile_file(name, ranges, read_records)) is not None:
+            yield from self._server.replace_file(name, data)
+        return data
 
     def start_epoch(
         self, tag: Tag, schedule: Schedule, ledger: TransferLedger
@@ -172,7 +226,7 @@ class GroundOwner:
     def store_tiles(self, commit: Commit, ledger: TransferLedger) -> Effects[Commit]:
         """Make the state after commit durable, and return commit with the names of its files."""
         buffer = self._buffer
-        if not (buffer.received or buffer.partial_tiles or self._server.ground_files):
+        if not (buffer.received or buffer.partial_tiles or self._server.list_ground_files()):
             return commit
         is_own = ledger.find_transfers(commit.get_handoff_ids())["target"] >= self._node
         tile_ids = _list_tile_ids(commit.handoffs[is_own][["first", "stop"]].tolist())
@@ -184,10 +238,13 @@ class GroundOwner:
         self._buffer = TransferBuffer(buffer.received, buffer.partial_tiles)
         pending_ids = _list_tile_ids([receipt[2:] for receipt in buffer.received])
         self._received = {key: self._received[key] for key in pending_ids.tolist()}
-        state = add_prefix(self._client_state, _CLIENT_PREFIX) | self._pack_records(pending_ids)
-        state[_BUFFER_NAME] = np.frombuffer(encode(self._buffer), np.uint8)
-        names = yield from self._server.store_ground_files(tiles, state)
+        names = yield from self._server.store_ground_files(tiles, self._pack_buffer())
         return msgspec.structs.replace(commit, ground_files=GroundFiles(*names))
+
+    def _pack_buffer(self) -> NamedTensors:
+        pending_ids = np.array(sorted(self._received), np.int64)
+        state = add_prefix(self._client_state, _CLIENT_PREFIX) | self._pack_records(pending_ids)
+        return state | {_BUFFER_NAME: np.frombuffer(encode(self._buffer), np.uint8)}
 
     def _pack_records(self, tile_ids: IntArray) -> NamedTensors:
         records = np.array([self._received[key] for key in tile_ids.tolist()], np.uint8)

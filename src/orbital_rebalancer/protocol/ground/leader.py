@@ -92,6 +92,7 @@ class Leader:
         self._inherited_plan_ids: set[bytes] = set()
         self._log = GroundLog(config, term)
         self._stopping, self.server = self._log.stopping, self._log.server
+        self.server.list_ground_files = lambda: self.committed.list_ground_files()
         self._ground = GroundOwner(config, self.server)
         self._lookahead: Lookahead | None = None
         self._fedbuff = FedBuffServer(config, self.server)
@@ -122,8 +123,7 @@ class Leader:
                 msgspec.structs.replace(self._config.genesis, files=files)
             )
         elif self._log.finish is None:
-            yield from self._ground.recover_tiles(self.committed)
-            yield from self.server.recover_state()
+            yield from self._recover_files()
             if finish := self._log.suspended_finish:
                 yield from self._append_finish((finish.status, finish.reason))
         service = TimeService(self._config, self._term, self._log)
@@ -140,6 +140,20 @@ class Leader:
             except InfeasibleError as error:
                 yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._log.finish
+
+    def _recover_files(self) -> Effects[None]:
+        yield from self._ground.recover_tiles(self.committed)
+        yield from self.server.recover_state()
+
+    def require_files(self, may_train: bool) -> Effects[None]:
+        """Raise the InputError for a lost file that run would raise after the replayed entries."""
+        yield from self._recover_files()
+        if may_train:
+            self._require_ground_tiles()
+
+    def _require_ground_tiles(self) -> None:
+        if not self._stopping.is_restoring:
+            self._ground.require_tiles()
 
     def _find_divergence(self) -> Stop | None:
         head = self._log.head
@@ -177,6 +191,7 @@ class Leader:
 
     def _append_finish(self, stop: Stop) -> Effects[None]:
         status, reason = stop
+        yield from self._ground.repair_files(self.committed)
         yield from self.server.complete_storage()
         finish = Finish(previous_hash=self._log.head_hash, status=status, reason=reason)
         yield from self._log.append_record(finish)
@@ -225,9 +240,12 @@ class Leader:
             if stop := self._stopping.find_deadline_stop(plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
+            self._require_ground_tiles()
             spec = self._fedbuff.describe_round(plan.schedule, committed)
             plan = msgspec.structs.replace(plan, previous_hash=self._log.head_hash, round=spec)
             yield from self._log.append_record(plan)
+        else:
+            self._require_ground_tiles()
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
         has_min_participation = False
         while len(outcome.plans) < len(self._log.open_plans):
@@ -260,7 +278,6 @@ class Leader:
         wall_s = self._log.measure_epoch_wall_s()
         commit = msgspec.structs.replace(commit, model=model, wall_s=wall_s)
         yield from self._log.append_record(commit)
-        self.server.ground_files = self.committed.list_ground_files()
 
     def _amend_if_useful(self, outcome: EpochOutcome) -> Effects[None]:
         """Log an amendment if updates that a failed relay or leader lost can complete the round."""

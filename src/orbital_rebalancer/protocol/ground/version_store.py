@@ -68,7 +68,7 @@ class VersionStore(ModelServer):
         self._last_recipe: Recipe | None = None
         self.report_files: list[str] = []
         """The results of store_report that the log still needs."""
-        self.ground_files: list[str] = []
+        self.list_ground_files: Callable[[], list[str]] = list
         """CommittedState.list_ground_files of the last commit."""
         self.exchange_files: list[str] = []
         """ExchangeState.list_files of the last commit."""
@@ -127,8 +127,12 @@ class VersionStore(ModelServer):
         yield StoreTensors(files, self._list_retained_files())
         return tiles_name, buffer_name
 
+    def replace_file(self, name: str, data: bytes) -> Effects[None]:
+        """Make a retained file durable again."""
+        yield StoreTensors({name: data}, self._list_retained_files())
+
     def _list_retained_files(self) -> list[str]:
-        others = self.report_files + self.ground_files + self.exchange_files
+        others = self.report_files + self.list_ground_files() + self.exchange_files
         return list_retained_files(self._versions) + others
 
     def store_checkpoint(

@@ -56,6 +56,12 @@ EMPTY_HOSTS = Refuse(
     "in its --output directory. Run `resume` in one of the job's own directories. To start a new "
     "job, use another --run-name, or first run `free-etcd --delete` on the name.",
 )
+OTHER_LAUNCH = Refuse(
+    "input",
+    "a job of this name runs with other --hosts, or its host with this --index still runs. To "
+    "start a second job, use another --run-name. To replace a host, stop it, and use the job's "
+    "--hosts.",
+)
 NOT_BEGUN = Refuse(
     "input",
     "the run cannot be finished, because its commit log is empty. `resume` without --finish starts "
@@ -157,6 +163,8 @@ def _decide_enrollment(position: Position, log: LogState) -> Decision:
         return EMPTY_HOSTS
     if position.run_id != log.run_id:
         return Adopt(log.run_id, is_enrolled=False)
+    if log.enrollment == "conflict":
+        return OTHER_LAUNCH
     if log.enrollment != "pending":
         return Adopt(log.run_id, is_enrolled=True) if log.enrollment == "granted" else EMPTY_HOSTS
     holds_finished_job = position.host_index == 0 and log.head.outcome is not None
@@ -291,7 +299,8 @@ def _find_reopening(position: Position, head: LogHead, command: Command) -> Reop
     is_repairable = position.is_published or position.lacks_models
     if head.outcome == "reached" and position.lacks_tiles and is_repairable:
         return Reopen(_select_limits(position, head, command))
-    if position.lacks_models and not (position.is_published and head.outcome == "stopped"):
+    lacks_files = position.lacks_models or position.needs_inventories
+    if lacks_files and not (position.is_published and head.outcome == "stopped"):
         return Reopen(None, polls_satellites=False)
     return None
 

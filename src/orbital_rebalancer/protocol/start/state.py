@@ -34,6 +34,8 @@ class Position(msgspec.Struct, frozen=True, kw_only=True):
     """On host 0 of a finished job: whether a tile is missing from the stores."""
     lacks_models: bool = False
     """On host 0 of a finished job: whether it needs a model that only another host can have."""
+    needs_inventories: bool = False
+    """On host 0 of a published job: whether verifying the tiles again can change the summary."""
 
 
 class LogState(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,8 +53,11 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True):
     """Of a stored log, or the permanent record of a deleted one."""
     hash_at_position: bytes = b""
     """Of entry Position.length - 1 of a stored log, if it has that entry."""
-    enrollment: Literal["pending", "granted", "denied"] = "pending"
-    """The answer to a directory that is not enrolled. It is denied if all hosts are empty."""
+    enrollment: Literal["pending", "granted", "denied", "conflict"] = "pending"
+    """The answer to a directory that is not enrolled. It is denied if all hosts are empty.
+
+    It is "conflict" if a host that has the run has other --hosts, or this index.
+    """
     has_leader: bool = False
     """Whether a leader has appended to the log since the command started."""
     restored_entry_count: int = 0

@@ -7,7 +7,8 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.planning.fedbuff.state import advance_exchange
 from orbital_rebalancer.protocol.leading.measured_rates import ExpiringRates, update_slow_rates
@@ -92,6 +93,8 @@ class CommittedState:
     ground_tile_files: tuple[str, ...] = ()
     ground_buffer_file: str = ""
     """See GroundFiles."""
+    ground_file_ranges: tuple[Ranges, ...] | UnsetType = UNSET
+    """The tile ids in each of ground_tile_files."""
     exchange: ExchangeState | msgspec.UnsetType = msgspec.UNSET
     """Set after the first epoch of FedBuff."""
 
@@ -128,6 +131,10 @@ class CommittedState:
     def list_ground_files(self) -> list[str]:
         """Return the tensor files that hold the ground's tiles."""
         return list(filter(None, (self.ground_buffer_file, *self.ground_tile_files)))
+
+    def get_ground_tiles(self) -> dict[str, Ranges]:
+        """Return the ids of the ground's tiles, by the name of their file."""
+        return dict(zip(self.ground_tile_files, self.ground_file_ranges or (), strict=True))
 
     def get_exchange(self) -> ExchangeState:
         return self.exchange or ExchangeState.build_empty(len(self.silent))
@@ -208,8 +215,15 @@ class CommittedState:
             planner_state=plan.schedule.planner_state,
         )
         if files := commit.ground_files:
-            names = self.ground_tile_files + (files.tiles,) * bool(files.tiles)
-            committed = replace(committed, ground_tile_files=names, ground_buffer_file=files.buffer)
+            committed = replace(committed, ground_buffer_file=files.buffer)
+        if files and files.tiles:
+            rows = commit.handoffs[transfers["target"] >= ownership.satellite_count]
+            ranges = merge_ranges(rows[["first", "stop"]].tolist())
+            committed = replace(
+                committed,
+                ground_tile_files=(*self.ground_tile_files, files.tiles),
+                ground_file_ranges=(*(self.ground_file_ranges or ()), ranges),
+            )
         if commit.captures:
             committed = committed._add_captures(commit.captures)
         return committed._add_version(commit.model, commit.time_s) if commit.model else committed

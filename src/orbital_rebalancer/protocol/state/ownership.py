@@ -120,6 +120,10 @@ class Ownership:
         """The ground's tile counts by class."""
         return np.asarray(self._owner_counts[0, -2])
 
+    @property
+    def missing_ground_count(self) -> int:
+        return int(self._owner_counts[1, -2].sum())
+
     @cached_property
     def _owner_counts(self) -> IntArray:
         shape = (2, self.satellite_count + 2, len(self.class_offsets) - 1)

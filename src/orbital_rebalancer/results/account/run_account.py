@@ -257,7 +257,7 @@ class RunAccount:
             "moved_after_first_round_tile_count": self._moved_after_first_round_tile_count,
             "moved_bits": self._tile_hop_count * 8.0 * reader.scenario.data.tile_bytes,
             "ground_tile_count": int(logged.ground_counts.sum()),
-            "lost_tile_count": int(tiles.lost_tile_count.sum()),
+            "lost_tile_count": int(tiles.lost_tile_count.sum()) + verified.missing_ground_count,
             "returned_tile_count": int(tiles.returned_tile_count.sum()),
             "restored_tile_count": int(tiles.restored_tile_count.sum()),
             "restoration_s": self._restoration_s,

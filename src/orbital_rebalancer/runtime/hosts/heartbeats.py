@@ -102,8 +102,10 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             if connection.is_closed or is_overdue:
                 connection.abort()
                 connections[peer] = connect_peer(peer)
+            is_absent = connections[peer][0].is_connecting or connection.is_closed
+            host.counters.connected_hosts[peer] = not is_absent
             for probe in probes[peer].values():
-                if connections[peer][0].is_connecting or connection.is_closed:
+                if is_absent:
                     probe.reset_connection()  # an absent host says nothing about its filter
                 else:
                     probe.poll_connection(elapsed_s)

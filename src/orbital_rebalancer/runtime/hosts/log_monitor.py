@@ -45,7 +45,9 @@ class _LogMonitor:
             require_logged_limits(log, self._host.job.scenario.training)
             self._checked_term = last_term
             self.record_position()
-        grant_enrollments(log)
+        connections = enumerate(self._host.counters.connected_hosts)
+        running_hosts = [index for index, is_connected in connections if is_connected]
+        grant_enrollments(log, self._host.deployment, running_hosts)
         exchange_entries(log, self._host.topology.host_index)
         # Until an attempt has begun here, the history has no gap for what a backup has missed.
         if self._host.topology.host_index == 0 and self._host.counters.leader_endpoint[0]:

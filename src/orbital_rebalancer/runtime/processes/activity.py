@@ -36,6 +36,8 @@ class SharedCounters:
         """Of the coordinator that sent the last BeginEpoch, or 0 before the first one."""
         self.filtered_hosts = allocate_counters(host_count)
         """Per host, 1 if this host's probes find the ports of all its coordinators filtered."""
+        self.connected_hosts = allocate_counters(host_count)
+        """Per host, 1 while its launcher accepts this host's heartbeats."""
 
     def list_filtered_hosts(self) -> list[int]:
         return [index for index, is_filtered in enumerate(self.filtered_hosts) if is_filtered]

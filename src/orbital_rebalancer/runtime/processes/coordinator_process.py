@@ -190,7 +190,7 @@ class CoordinatorProcess:
             case effects.LoadTensors():
                 assert self._leader is not None
                 self._tensors.verify_log_version(self._leader.committed.model_version)
-                data = await self._tensors.load_file(effect.name)
+                data = await self._tensors.load_file(effect.name, effect.awaits_absent_hosts)
                 if data is None and self._log.get_leadership().term != self._tag.term:
                     raise ConflictError(f"a later leader has deleted {effect.name}")
                 return data

@@ -75,7 +75,7 @@ class TensorReplicator:
     def verify_log_version(self, log_version: int) -> None:
         verify_log_version(self._store, log_version)
 
-    async def load_file(self, name: str) -> bytes | None:
+    async def load_file(self, name: str, awaits_absent_hosts: bool = True) -> bytes | None:
         """Return an intact copy of name, or None once all hosts have answered or timed out."""
         if (data := self._store.read_file(name)) is not None:
             return data
@@ -90,7 +90,7 @@ class TensorReplicator:
             while True:
                 sources = sorted(set(self._list_reachable_hosts()) - {self._host_index})
                 data = await fetch_file(self._host, name, sources, record_chunk)
-                has_asked_all = len(sources) + 1 == self._host_count
+                has_asked_all = len(sources) + 1 == self._host_count or not awaits_absent_hosts
                 if data is not None or has_asked_all or deadline.has_expired():
                     return data
                 await asyncio.sleep(TICK_S)

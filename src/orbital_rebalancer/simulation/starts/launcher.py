@@ -90,7 +90,7 @@ class Launcher:
             deployment=deployment,
             topology=self._topology,
             directory=log.directory,
-            counters=SimpleNamespace(leader_endpoint=self._leader_endpoint),
+            counters=SimpleNamespace(leader_endpoint=self._leader_endpoint, connected_hosts=()),
         )
         self._leader_id = f"{deployment.host_index}-{self._site.draw_id(8)}"
         self._election = Election(host, self._log, cast(Any, None), self._leader_id, print)
