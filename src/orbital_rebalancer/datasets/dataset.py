@@ -18,6 +18,7 @@ from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.legacy_readers import (
+    is_format_8_reading,
     is_legacy_reading,
     is_orientation_ignored,
     is_resuming,
@@ -36,7 +37,7 @@ from orbital_rebalancer.datasets.cache import (
     lock_entry,
     reserve_space,
 )
-from orbital_rebalancer.datasets.image_manifest import ImageManifest, read_image_manifest
+from orbital_rebalancer.datasets.image_manifest import ImageManifest
 from orbital_rebalancer.datasets.images import (
     LoadedImage,
     choose_bands,
@@ -59,15 +60,27 @@ from orbital_rebalancer.datasets.large_arrays import (
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_function import open_source_function
 from orbital_rebalancer.datasets.source_image import Pixels
-from orbital_rebalancer.datasets.sources import list_directory, open_manifest_source, open_source
+from orbital_rebalancer.datasets.sources import (
+    list_directory,
+    open_manifest_source,
+    open_source,
+    read_source_manifest,
+)
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import (
     IMAGE_ID_SEED,
+    Split,
+    SplitIds,
     SplitRecord,
-    build_split_record,
+    build_split_ids,
+    hash_as_8_bit,
     hash_images,
     hash_sources,
     keep_manifest_split,
+    number_runs,
+    remove_trained_images,
+    require_one_split,
+    sort_equal_ids,
     split_images,
 )
 from orbital_rebalancer.datasets.units import (
@@ -79,7 +92,7 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 19
+FORMAT_VERSION = 20
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _BYTES_PER_IMAGE = 2000  # of Python objects, while building
@@ -128,6 +141,8 @@ class Dataset:
     manifest_columns: tuple[str, ...] = ()
     captures: CaptureSchedule | None = None
     """Set by place_tiles if the satellites capture their tiles during the job."""
+    format_8_ids: SplitIds | None = None
+    """If 8-bit images have another sample type here, the ids that format 8 gave them."""
 
     def verify_pixels(self) -> None:
         """Call this after any use of the pixels that base/mapped_arrays.py has not verified."""
@@ -141,14 +156,15 @@ class _CacheRecord(msgspec.Struct):
     """Of the training, validation and test splits, as little-endian int64."""
     fingerprint: str
     notices: tuple[str, ...]
-    split: SplitRecord
-    held_out_ids: bytes
-    image_ids: bytes
+    ids: SplitIds
+    format_8_ids: SplitIds | None
     unit_error: str
     """Refuses a new run. A started run uses the same cache entry."""
     training_rows: bytes = b""
     test_rows: bytes = b""
     """With a manifest, each image's row index as little-endian int64."""
+    pixel_hashes: bytes = b""
+    """With a manifest, the hash of each row's resized image as little-endian uint64."""
 
 
 def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> Dataset:
@@ -219,7 +235,8 @@ def _compute_fingerprint(spec: TileSpec, pixels: list[memoryview], labels: list[
 def _open_manifest(data: DataSettings) -> AbstractContextManager[ImageManifest | None]:
     if is_source_function(data.source):
         return open_source_function(data.source)
-    return nullcontext(read_image_manifest(data.manifest) if data.manifest else None)
+    source = Path(data.source)
+    return nullcontext(read_source_manifest(source, data.manifest) if data.manifest else None)
 
 
 def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> str:
@@ -234,7 +251,7 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    readers = is_legacy_reading(), is_orientation_ignored()
+    readers = is_legacy_reading(), is_orientation_ignored(), is_format_8_reading()
     options = (data.class_depth, data.split_by_tile, readers, initial_ranges)
     return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 
@@ -265,20 +282,27 @@ def _decode_dataset(mapping: FileMapping, manifest: ImageManifest | None) -> Dat
         test,
         record.fingerprint,
         record.notices,
-        (record.split,),
-        record.held_out_ids,
-        record.image_ids,
+        (record.ids.record,),
+        record.ids.held_out_ids,
+        record.ids.image_ids,
+        format_8_ids=record.format_8_ids,
     )
     if manifest is None:
         return dataset
+
+    def decode_rows(content: bytes, labels: IntArray) -> IntArray:
+        """Equal images are ordered by their rows' other values, which the cache key omits."""
+        rows, hashes = np.frombuffer(content, "<i8"), np.frombuffer(record.pixel_hashes, "<u8")
+        return manifest.sort_rows(rows, number_runs(labels, hashes[rows])) if len(hashes) else rows
+
     test_regions = None
     if manifest.regions is not None:
-        test_rows = np.frombuffer(record.test_rows, "<i8").tolist()
+        test_rows = decode_rows(record.test_rows, test.labels).tolist()
         test_regions = np.array([manifest.regions[row] for row in test_rows], np.str_)
     return replace(
         dataset,
         notices=manifest.notices + dataset.notices + _describe_repeats(manifest, record),
-        manifest_rows=(manifest, np.frombuffer(record.training_rows, "<i8")),
+        manifest_rows=(manifest, decode_rows(record.training_rows, training.labels)),
         test_regions=test_regions,
         manifest_columns=manifest.columns,
     )
@@ -286,7 +310,7 @@ def _decode_dataset(mapping: FileMapping, manifest: ImageManifest | None) -> Dat
 
 def _describe_repeats(manifest: ImageManifest, record: _CacheRecord) -> tuple[str, ...]:
     """Real archives repeat images, such as those of open water, so each row still counts."""
-    ids = np.frombuffer(record.image_ids, "<u8")
+    ids = np.frombuffer(record.ids.image_ids, "<u8")
     _, first_rows, groups = np.unique(ids, return_index=True, return_inverse=True)
     rows = np.flatnonzero(first_rows[groups] != np.arange(len(ids)))
     return tuple(
@@ -297,17 +321,36 @@ def _describe_repeats(manifest: ImageManifest, record: _CacheRecord) -> tuple[st
     )
 
 
-def _build_cache_entry(
-    data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
-) -> list[bytes | memoryview]:
-    images, labels, class_names, bands, notices, hashes, image_ids, scaling, band_count, error = (
-        _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
-    )
-    ids = np.array(image_ids, "<u8")
+def _split_source(
+    data: DataSettings,
+    manifest: ImageManifest | None,
+    initial_ranges: tuple[bytes, ...],
+    source: "_Source",
+) -> tuple[Split, bytes]:
+    """Also return _CacheRecord.pixel_hashes."""
+    ids, labels, class_names = np.array(source.image_ids, "<u8"), source.labels, source.class_names
     if manifest is not None and manifest.splits is not None:
         split = keep_manifest_split(manifest, manifest.splits, ids, labels, class_names)
     else:
-        split = split_images(hashes, labels, class_names, initial_ranges)
+        split = split_images(source.hashes, labels, class_names, initial_ranges)
+    if is_format_8_reading():
+        return split, b""
+    hashes = ids
+    if data.has_custom_tiles:
+        hashes = np.array(hash_images(source.images, IMAGE_ID_SEED), "<u8")
+    if data.bands and manifest is not None and manifest.splits is not None:
+        require_one_split(manifest, manifest.splits, hashes)
+    elif data.bands:
+        split = remove_trained_images(split, hashes, labels, class_names)
+    return sort_equal_ids(split, labels, ids, hashes), hashes.tobytes()
+
+
+def _build_cache_entry(
+    data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
+) -> list[bytes | memoryview]:
+    source = _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
+    images, labels, class_names, bands, notices, _, _, scaling, band_count, error, _ = source
+    split, pixel_hashes = _split_source(data, manifest, initial_ranges, source)
     source_ranges, unit = None, {}
     if images.dtype != np.uint8:
         source_ranges = measure_ranges(images, split.training)
@@ -328,11 +371,13 @@ def _build_cache_entry(
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     unit_error = error.encode(errors="replace").decode()
-    split_record = build_split_record(data, split, ids)
-    held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
+    ids, format_8_ids = build_split_ids(data, split, np.array(source.image_ids, "<u8")), None
+    if source.ids_as_8_bit:
+        ids, format_8_ids = build_split_ids(data, split, np.array(source.ids_as_8_bit, "<u8")), ids
     content = spec, split_labels, _compute_fingerprint(spec, pixels, split_labels)
-    record = _CacheRecord(*content, notices, split_record, held_out_ids, ids.tobytes(), unit_error)
+    record = _CacheRecord(*content, notices, ids, format_8_ids, unit_error)
     if manifest is not None:
+        record.pixel_hashes = pixel_hashes
         record.training_rows = split.training.astype("<i8").tobytes()
         record.test_rows = split.test.astype("<i8").tobytes()
     encoded = msgspec.msgpack.encode(record)
@@ -388,6 +433,8 @@ class _Source(NamedTuple):
     scaling: str = ""
     source_band_count: int | msgspec.UnsetType = msgspec.UNSET
     unit_error: str = ""
+    ids_as_8_bit: list[int] | None = None
+    """The result of hash_as_8_bit, which model files record in place of image_ids."""
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -429,12 +476,15 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         for row, image in enumerate(images):
             if manifest and image.missing_share == 1:
                 manifest.reject_row(row, "every pixel of the image is no-data. Remove the row.")
-        hashes = image_ids = None
+        hashes = image_ids = ids_as_8_bit = None
+        pairs = zip(listing.readers, images, strict=True)
+        readers = [reader for reader, image in pairs if image.missing_share < 1]
+        default_bands = choose_bands(listing.readers, []) if data.bands else bands
         if (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
-            pairs = zip(listing.readers, images, strict=True)
-            readers = [reader for reader, image in pairs if image.missing_share < 1]
             seeds = data.split_seed, IMAGE_ID_SEED
-            hashes, image_ids = hash_sources(readers, choose_bands(listing.readers, []), seeds)
+            hashes, image_ids = hash_sources(readers, default_bands, seeds)
+        if not is_format_8_reading() and any(image.pixels.dtype != np.uint8 for image in images):
+            ids_as_8_bit = hash_as_8_bit(readers, default_bands)
     notices += _describe_images(images)
     labelled = zip(listing.labels, images, strict=True)
     label_names = [name for name, image in labelled if image.missing_share < 1]
@@ -468,6 +518,7 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         images[0].scaling,
         band_count,
         describe_mixed_units(values) or describe_class_units(values),
+        ids_as_8_bit,
     )
 
 

@@ -156,10 +156,10 @@ def _decode_with_pillow(
             except (OSError, SyntaxError) as error:
                 raise ValueError(f"corrupt PNG: {error}") from error
         decoded = read_samples(image, content)
-        return decoded._replace(orientation=_read_exif_orientation(image))
+        return decoded._replace(orientation=read_exif_orientation(image))
 
 
-def _read_exif_orientation(image: Image.Image) -> int:
+def read_exif_orientation(image: Image.Image) -> int:
     """Call this after loading the pixels, when Pillow has applied and removed a TIFF file's tag."""
     try:
         return int(image.getexif().get(ExifTags.Base.Orientation, 1))

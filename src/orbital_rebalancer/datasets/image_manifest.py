@@ -1,8 +1,7 @@
 """data.manifest: the class, split, placement and region of each image."""
 
 import posixpath
-from collections import Counter
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, NoReturn
@@ -11,10 +10,12 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.constellation.notices import format_column_notice
+from orbital_rebalancer.datasets.labels import find_unlabelled_marker, unify_spellings
 from orbital_rebalancer.datasets.source_image import SourceImage
-from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
-from orbital_rebalancer.scenario.tables import fold_name, read_table
+from orbital_rebalancer.scenario.table_headers import MISSING_VALUES, names_column
+from orbital_rebalancer.scenario.tables import read_table
 
 REQUIRED_COLUMNS = ("path", "label")
 TEXT_COLUMNS = ("label", "split", "satellite", "region")
@@ -55,6 +56,14 @@ class ImageManifest:
     """Returns the image of a function's item."""
     capture_times_s: FloatArray | None = None
 
+    def sort_rows(self, rows: IntArray, groups: IntArray) -> IntArray:
+        """Return rows in the order of groups, and within a group by their placement and region."""
+        texts = filter(None, (self.satellites, self.regions))
+        keys: list[IntArray | FloatArray] = [np.unique(c, return_inverse=True)[1] for c in texts]
+        keys += [] if self.coordinates_deg is None else list(self.coordinates_deg.T)
+        keys += [] if self.capture_times_s is None else [self.capture_times_s]
+        return rows[np.lexsort([*(key[rows] for key in keys), groups])]
+
     def reject_row(self, row_index: int, cause: str) -> NoReturn:
         raise InputError(f"{self.describe_row(row_index)}: {cause}")
 
@@ -69,17 +78,22 @@ class ManifestColumns(NamedTuple):
     capture_times_s: FloatArray | None
 
 
-def list_manifest_columns(path: str) -> list[str]:
-    """Return those of OPTIONAL_COLUMNS that the table has."""
-    return list(filter(read_table(path, REQUIRED_COLUMNS).has_column, OPTIONAL_COLUMNS))
-
-
 def has_placement_columns(columns: Container[str]) -> bool:
     return "satellite" in columns or "latitude_deg" in columns
 
 
-def read_image_manifest(path: str) -> ImageManifest:
-    table = read_table(path, REQUIRED_COLUMNS, OPTIONAL_COLUMNS)
+def _normalize_path(cell: str) -> str:
+    return posixpath.normpath(cell.replace("\\", "/"))
+
+
+def read_image_manifest(path: str, has_file: Callable[[str], bool]) -> ImageManifest:
+    """has_file tells whether data.source has a path. Such a row is no comment, despite a #."""
+
+    def is_data_row(cells: Mapping[str, str]) -> bool:
+        paths = (cell for name, cell in cells.items() if names_column(name, "path"))
+        return not is_format_8_reading() and any(map(has_file, map(_normalize_path, paths)))
+
+    table = read_table(path, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, is_data_row)
     texts = {name: table.get_text(name) for name in TEXT_COLUMNS if table.has_column(name)}
     coordinates = {}
     if any(map(table.has_column, COORDINATE_LIMITS_DEG)):
@@ -89,7 +103,7 @@ def read_image_manifest(path: str) -> ImageManifest:
     capture_times_s = None
     if table.has_column(CAPTURE_TIME_COLUMN):
         capture_times_s = table.get_numbers(CAPTURE_TIME_COLUMN, allow_empty=True)
-    paths = [posixpath.normpath(cell.replace("\\", "/")) for cell in table.get_text("path")]
+    paths = list(map(_normalize_path, table.get_text("path")))
     return build_image_manifest(
         path,
         partial(_describe_table_row, path, table.row_numbers),
@@ -120,11 +134,11 @@ def build_image_manifest(
         origin,
         describe_row,
         paths,
-        _unify_spellings(texts["label"]),
+        unify_spellings(texts["label"]),
         splits,
         texts.get("satellite"),
         coordinates_deg,
-        _unify_spellings(texts["region"]) if "region" in texts else None,
+        unify_spellings(texts["region"]) if "region" in texts else None,
         notices,
         (*texts, *coordinates, *[CAPTURE_TIME_COLUMN] * (capture_times_s is not None)),
         capture_times_s=capture_times_s,
@@ -135,6 +149,12 @@ def build_image_manifest(
             manifest.reject_row(row, f"{cause}, up to {MAX_CAPTURE_TIME_S:g}.")
     if "" in manifest.labels:
         manifest.reject_row(manifest.labels.index(""), "label has no value: expected a class name.")
+    if not is_format_8_reading() and (marker := find_unlabelled_marker(set(manifest.labels))):
+        manifest.reject_row(
+            manifest.labels.index(marker),
+            f"label = {marker}: ambiguous: it may be a class or mark an unlabelled image. Remove "
+            "such images, or give the class a name.",
+        )
     for row in np.flatnonzero(splits < 0)[:1] if splits is not None else ():
         cause = f"split = {texts['split'][row]!r}: expected train, validation or test."
         manifest.reject_row(row, cause)
@@ -153,11 +173,3 @@ def _parse_splits(cells: Sequence[str]) -> IntArray:
     indices = {name: index for index, name in enumerate(SPLIT_NAMES)}
     indices |= {alias: indices[name] for alias, name in _SPLIT_ALIASES.items()}
     return np.array([indices.get(cell.lower(), -1) for cell in cells], np.int64)
-
-
-def _unify_spellings(cells: Sequence[str]) -> list[str]:
-    """Replace names that differ only in case and spaces with the most common of them."""
-    counts = Counter(cells)
-    spellings = {fold_name(name): name for name in sorted(counts, key=lambda n: (counts[n], n))}
-    replacements = {name: spellings[fold_name(name)] for name in counts}
-    return list(map(replacements.__getitem__, cells))

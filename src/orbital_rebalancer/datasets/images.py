@@ -13,8 +13,8 @@ from PIL import Image
 
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
-from orbital_rebalancer.base.processes.parallel import start_map
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading, is_legacy_reading
+from orbital_rebalancer.base.processes.parallel import map_in_workers, start_map
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.large_arrays import ArrayPool, allocate_array, map_images
 from orbital_rebalancer.datasets.layout import summarize_names
@@ -42,7 +42,8 @@ _MIN_DIGITAL_NUMBER_RANGE = 255.0
 _MAX_BRIGHTNESS_RATIO = 20  # of an image's median to the top of the training range
 _DARKEST_PERCENT = 0.5  # of the training images
 _VISIBLE_BAND_COUNTS = {1, 3, 4}  # grayscale, RGB and RGB+NIR, whose bands 0 to 2 correspond
-_ALPHA_SAMPLE_COUNT = 32
+_ALPHA_SAMPLE_COUNT = 32  # in format 8, whose result depended on the order of the images
+_NO_ALPHA = (0, 0.0)
 _MIN_GRADED_SHARE = 0.25
 """An opacity band has its lowest or highest value everywhere except along edges."""
 
@@ -75,17 +76,27 @@ def get_image_size(tile_size: int) -> int:
     return tile_size + tile_size // 4
 
 
+def _measure_alpha(reader: ImageReader) -> tuple[int, float] | None:
+    """Return the band count, and the share of the alpha band that lies between its extremes."""
+    with suppress(Exception):  # load_images reports unreadable images
+        if not (image := reader.read_image()).has_alpha:
+            return _NO_ALPHA
+        band = image.pixels[..., -1]
+        return image.pixels.shape[2], float(np.mean((band > band.min()) & (band < band.max())))
+    return None
+
+
 def choose_bands(readers: Sequence[ImageReader], notices: list[str]) -> tuple[int, ...] | None:
-    """Return all band indices if a sample shows that the band tagged as alpha holds data."""
-    graded_shares, band_counts = [], set()
-    for reader in readers[:: max(1, len(readers) // _ALPHA_SAMPLE_COUNT)]:
-        with suppress(Exception):  # load_images reports unreadable images
-            image = reader.read_image()
-            if not image.has_alpha:
-                return None
-            band = image.pixels[..., -1]
-            graded_shares.append(np.mean((band > band.min()) & (band < band.max())))
-            band_counts.add(image.pixels.shape[2])
+    """Return all band indices if every image has a band tagged as alpha, and it holds data."""
+    if is_format_8_reading():
+        readers = readers[:: max(1, len(readers) // _ALPHA_SAMPLE_COUNT)]
+    if not readers or _measure_alpha(readers[0]) == _NO_ALPHA:
+        return None
+    measured = map_in_workers(_measure_alpha, readers, len(readers) // _IMAGES_PER_WORKER)
+    if _NO_ALPHA in measured:
+        return None
+    band_counts = {band_count for band_count, _ in filter(None, measured)}
+    graded_shares = sorted(share for _, share in filter(None, measured))
     if len(band_counts) != 1 or np.mean(graded_shares) < _MIN_GRADED_SHARE:
         if band_counts:
             notices.append("data.source: dropped the alpha band. data.bands can select it")

@@ -18,14 +18,20 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-from PIL import Image
+from PIL import ExifTags, Image
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.base.processes.parallel import call_in_worker
+from orbital_rebalancer.base.torch_seeding import seed_torch
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.datasets.cache import lock_entry
-from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
+from orbital_rebalancer.datasets.decoding import (
+    decode_with_sidecars,
+    read_exif_orientation,
+    read_image,
+)
 from orbital_rebalancer.datasets.image_manifest import (
     CAPTURE_TIME_COLUMN,
     COORDINATE_LIMITS_DEG,
@@ -38,6 +44,7 @@ from orbital_rebalancer.datasets.image_manifest import (
 from orbital_rebalancer.datasets.source_image import SourceImage
 from orbital_rebalancer.datasets.sources import MAX_FILE_COUNT
 from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
+from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
 
 _KNOWN_KEYS = {"image", "path", *TEXT_COLUMNS, *NUMBER_COLUMNS}
 _PNG_MODES = ("1", "L", "LA", "P", "RGB", "RGBA")
@@ -97,10 +104,11 @@ def _describe_item(origin: str, index: int) -> str:
 def _iterate_items(import_path: str, origin: str) -> Iterator[Any]:
     random.seed(0)
     np.random.seed(0)
-    function = import_object(import_path, "data.source")
-    with translate_user_errors(origin):
-        for item in function():  # noqa: UP028 (yield from would close the user's generator here)
-            yield item
+    with seed_torch():
+        function = import_object(import_path, "data.source")
+        with translate_user_errors(origin):
+            for item in function():  # noqa: UP028 (yield from would close the user's generator)
+                yield item
 
 
 def _spool_items(
@@ -126,30 +134,59 @@ def _convert_item(item: Any) -> tuple[bytes, _SpooledItem]:
     if not isinstance(item, Mapping) or not ("image" in item or "path" in item):
         raise ValueError('expected a dict with the keys "label", and "image" or "path".')
     if "image" in item:
-        encoded = _encode_image(item["image"])
-        image = decode_with_sidecars(lambda suffix: None if suffix else encoded)
+        image = decode_with_sidecars(_encode_image(item["image"]).get)
     else:
         image = read_image(Path(item["path"]))
     content = pickle.dumps(image)
     texts = {name: _format_scalar(name, item[name]) for name in TEXT_COLUMNS if name in item}
-    numbers = {name: float(item[name]) for name in NUMBER_COLUMNS if item.get(name) is not None}
+    numbers = {
+        name: _parse_number(name, item[name])
+        for name in NUMBER_COLUMNS
+        if item.get(name) is not None
+    }
     return content, _SpooledItem(len(content), xxh3_128_hexdigest(content), texts, numbers)
 
 
-def _encode_image(image: Any) -> bytes:
-    """Return the content of a lossless file, so that the rules for files apply to image."""
+def _encode_image(image: Any) -> dict[str, bytes]:
+    """Return a lossless file and its mask by suffix, so that the rules for files apply to image."""
     if isinstance(image, bytes):
-        return image
-    buffer = io.BytesIO()
+        return {"": image}
     if isinstance(image, Image.Image):
-        image.save(buffer, "PNG" if image.mode in _PNG_MODES else "TIFF", compress_level=0)
-    else:
-        np.save(buffer, np.asarray(image), allow_pickle=False)
+        return {"": _encode_pillow_image(image)}
+    files = {"": _encode_array(image)}
+    if np.ma.is_masked(image) and not is_format_8_reading():
+        files[".msk"] = _encode_array(~np.ma.getmaskarray(image))
+    return files
+
+
+def _encode_pillow_image(image: Image.Image) -> bytes:
+    image.load()
+    buffer, exif = io.BytesIO(), Image.Exif()
+    if (orientation := read_exif_orientation(image)) in range(2, 9) and not is_format_8_reading():
+        exif[ExifTags.Base.Orientation] = orientation
+    image.save(buffer, "PNG" if image.mode in _PNG_MODES else "TIFF", compress_level=0, exif=exif)
+    return buffer.getvalue()
+
+
+def _encode_array(array: Any) -> bytes:
+    np.save(buffer := io.BytesIO(), np.asarray(array), allow_pickle=False)
     return buffer.getvalue()
 
 
 def _format_scalar(name: str, value: Any) -> str:
+    """Return the cell that a manifest would have."""
     if (array := np.asarray(value)).size != 1:
         raise ValueError(f"{name} has the shape {array.shape}: expected one name or number.")
     scalar = array.item()
-    return (scalar.decode() if isinstance(scalar, bytes) else str(scalar)).strip()
+    if not is_format_8_reading():
+        if np.ma.is_masked(value):
+            return ""
+        if array.dtype.kind in "US":  # NumPy would truncate str(member) of an Enum.
+            scalar = np.asarray(value, object).item()
+    if isinstance(scalar, bytes):
+        scalar = scalar.decode()
+    return (str.__str__(scalar) if isinstance(scalar, str) else str(scalar)).strip()
+
+
+def _parse_number(name: str, value: Any) -> float:
+    return np.nan if _format_scalar(name, value).lower() in MISSING_VALUES else float(value)

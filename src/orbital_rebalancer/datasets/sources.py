@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path, PurePosixPath
 
 import numpy as np
@@ -15,8 +15,9 @@ import numpy as np
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
-from orbital_rebalancer.datasets.image_manifest import ImageManifest
+from orbital_rebalancer.datasets.image_manifest import ImageManifest, read_image_manifest
 from orbital_rebalancer.datasets.images import ImageReader
+from orbital_rebalancer.datasets.labels import find_unlabelled_marker
 from orbital_rebalancer.datasets.layout import find_classes, split_path, summarize_names
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
@@ -118,6 +119,17 @@ def open_manifest_source(source: Path, manifest: ImageManifest) -> Iterator[Imag
             name = f"{manifest.describe_row(row)} ({path})"
             readers.append(ImageReader(name, partial(read_entry, path)))
         yield ImageListing(readers, manifest.labels)
+
+
+def read_source_manifest(source: Path, path: str) -> ImageManifest:
+    """Read the manifest at path. source is listed only if a line could be a comment."""
+
+    @cache
+    def list_names() -> set[str]:
+        with _open_entries(source) as (names, _):
+            return set(names)
+
+    return read_image_manifest(path, lambda name: name in list_names())
 
 
 @contextmanager
@@ -300,7 +312,7 @@ def _list_npz(source: Path) -> ImageListing:
         labels = class_names[labels]
         if unused := np.setdiff1d(class_names, labels).tolist():
             notices.append(f"{source}: skipped classes without images: {summarize_names(unused)}")
-    elif labels.dtype.kind == "i" and (labels < 0).any() and (abs(labels) != 1).any():
+    elif labels.dtype.kind == "i" and find_unlabelled_marker(list(map(str, np.unique(labels)))):
         raise InputError(
             f"{source}: ambiguous: labels[{labels.argmin()}] = {labels.min()} may be a class or "
             "mark an unlabelled image. Remove such images, or save the labels as strings"

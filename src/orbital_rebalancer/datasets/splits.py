@@ -1,6 +1,8 @@
 """The split of source images: stratified 70/10/20, or as a manifest states it."""
 
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -13,7 +15,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.image_manifest import SPLIT_NAMES, ImageManifest
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
-from orbital_rebalancer.datasets.source_image import Pixels
+from orbital_rebalancer.datasets.source_image import Pixels, SourceImage
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings
 
 VALIDATION_SHARE = 0.1
@@ -22,6 +24,7 @@ IMAGE_ID_SEED = 2**32
 """The hash seed of image ids. No data.split_seed equals it, so ids are independent of any split."""
 SAMPLED_ID_COUNT = 256
 _BATCH_IMAGE_COUNT = 4000
+_LEVEL_TOLERANCE = 0.01
 _RANGE_DTYPE = np.dtype([("class_name_hash", "<u8"), ("min_hash", "<u8"), ("max_hash", "<u8")])
 
 
@@ -46,6 +49,19 @@ class SplitRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """Each class's range of training hashes, as _RANGE_DTYPE. Empty for the synthetic images."""
     id_set_hashes: tuple[str, ...] = ()
     """The result of hash_id_sets, if a manifest states the split. It then has no ranges."""
+
+
+class SplitIds(msgspec.Struct, frozen=True):
+    """The ids of a data set's images, as little-endian uint64, and the record of its split."""
+
+    image_ids: bytes
+    held_out_ids: bytes
+    record: SplitRecord
+
+
+def build_split_ids(data: DataSettings, split: Split, ids: NDArray[np.uint64]) -> SplitIds:
+    held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
+    return SplitIds(ids.tobytes(), held_out_ids, build_split_record(data, split, ids))
 
 
 def hash_id_sets(image_ids: bytes, held_out_ids: bytes) -> tuple[str, str]:
@@ -103,14 +119,31 @@ def hash_sources(
     return [[hashes[has_rgb][index] for _, hashes in rows] for index in range(len(seeds))]
 
 
-def keep_manifest_split(
-    manifest: ImageManifest,
-    splits: IntArray,
-    ids: NDArray[np.uint64],
-    labels: IntArray,
-    class_names: Sequence[str],
-) -> Split:
-    """Return splits, the manifest's column, as a Split without training_ranges."""
+def _convert_to_8_bit(reader: ImageReader, factor: int) -> SourceImage:
+    image = reader.read_image()
+    is_missing = np.isnan(image.pixels) | (False if image.is_missing is None else image.is_missing)
+    values = np.where(is_missing, 0, image.pixels).astype(np.float32) * factor
+    levels = np.rint(values).clip(0, 255)
+    if not (abs(values - levels) < _LEVEL_TOLERANCE).all():
+        raise ValueError("has other values than 8-bit levels")
+    return image._replace(pixels=levels.astype(np.uint8), is_missing=is_missing)
+
+
+def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> list[int] | None:
+    """Return the ids of the 8-bit images from which all of readers were converted, if they were.
+
+    Their samples are then the same levels in another type, or those levels divided by 255.
+    """
+    for factor in 1, 255:
+        converted = [r._replace(read_image=partial(_convert_to_8_bit, r, factor)) for r in readers]
+        with suppress(InputError):
+            hash_sources(converted[:1], bands, [IMAGE_ID_SEED])  # Most other sources fail here.
+            return hash_sources(converted, bands, [IMAGE_ID_SEED])[0]
+    return None
+
+
+def require_one_split(manifest: ImageManifest, splits: IntArray, ids: NDArray[np.uint64]) -> None:
+    """Raise InputError if rows with equal ids differ in splits, the manifest's column."""
     _, first_rows, groups = np.unique(ids, return_index=True, return_inverse=True)
     for row in np.flatnonzero(splits != splits[first_rows[groups]])[:1]:
         first_row = first_rows[groups[row]]
@@ -120,6 +153,17 @@ def keep_manifest_split(
             f"{manifest.describe_row(first_row)} has the same pixels and split = "
             f"{SPLIT_NAMES[splits[first_row]]!r}. Remove one of the two rows.",
         )
+
+
+def keep_manifest_split(
+    manifest: ImageManifest,
+    splits: IntArray,
+    ids: NDArray[np.uint64],
+    labels: IntArray,
+    class_names: Sequence[str],
+) -> Split:
+    """Return splits, the manifest's column, as a Split without training_ranges."""
+    require_one_split(manifest, splits, ids)
     order = np.lexsort((ids, labels))
     training, validation, test = (order[splits[order] == index] for index in range(3))
     if not len(training):
@@ -201,6 +245,45 @@ def split_images(
     return Split(
         training, validation, test, tuple(notices), np.array(ranges, _RANGE_DTYPE).tobytes()
     )
+
+
+def remove_trained_images(
+    split: Split, pixel_hashes: NDArray[np.uint64], labels: IntArray, class_names: Sequence[str]
+) -> Split:
+    """Hold out no image that equals a training image in the selected bands.
+
+    Such an image is not trained on either, so the training images do not depend on data.bands.
+    """
+    is_trained = np.isin(pixel_hashes, pixel_hashes[split.training])
+    validation, test = (rows[~is_trained[rows]] for rows in (split.validation, split.test))
+    if not (count := len(split.validation) + len(split.test) - len(validation) - len(test)):
+        return split
+    cause = "equal a training image in the bands that data.bands selects"
+    for rows in validation, test:
+        if missing := np.delete(class_names, labels[rows]).tolist():
+            raise InputError(
+                f"data.source: all validation or test images of the classes "
+                f"{summarize_names(missing)} {cause}. Select further bands."
+            )
+    notice = f"data.source: skipped {count:,} validation or test images that {cause}"
+    return split._replace(validation=validation, test=test, notices=(*split.notices, notice))
+
+
+def sort_equal_ids(
+    split: Split, labels: IntArray, ids: NDArray[np.uint64], pixel_hashes: NDArray[np.uint64]
+) -> Split:
+    """Order the images of one id, which may differ at another tile size, by their pixels."""
+
+    def sort_rows(rows: IntArray) -> IntArray:
+        return rows[np.lexsort((pixel_hashes[rows], number_runs(labels[rows], ids[rows])))]
+
+    training, validation, test = map(sort_rows, split[:3])
+    return split._replace(training=training, validation=validation, test=test)
+
+
+def number_runs(labels: IntArray, hashes: NDArray[np.uint64]) -> IntArray:
+    """Return ascending numbers, which are equal for neighbors with one label and hash."""
+    return np.append(0, (np.diff(labels) != 0) | (np.diff(hashes) != 0)).cumsum()
 
 
 def _match_ranges(hashes: NDArray[np.uint64], name_hash: int, ranges: Sequence[bytes]) -> BoolArray:

@@ -8,7 +8,8 @@ from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.satellite_tables import PARAMETER_KEYS, list_replaced_keys
 from orbital_rebalancer.constellation.topology import load_topology
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.datasets.image_manifest import has_placement_columns, list_manifest_columns
+from orbital_rebalancer.datasets.image_manifest import has_placement_columns
+from orbital_rebalancer.datasets.sources import read_source_manifest
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_keys, get_values
 from orbital_rebalancer.scenario.schema import ONE_GRADIENT_ALGORITHMS, Scenario
@@ -47,7 +48,8 @@ def require_used_keys(names: Iterable[str], scenarios: Iterable[Scenario]) -> No
             fleet = load_topology(scenario, [])
             rules += _apply_fleet_rules(scenario, fleet.satellite_names, fleet.orbits is not None)
         if scenario.data.manifest and causes.keys() & {*_SPLIT_KEYS, *_PLACEMENT_KEYS}:
-            rules += _apply_manifest_rules(list_manifest_columns(scenario.data.manifest))
+            manifest = read_source_manifest(Path(scenario.data.source), scenario.data.manifest)
+            rules += _apply_manifest_rules(manifest.columns)
         values = get_values(scenario)
         causes = {
             name: cause

@@ -4,7 +4,7 @@ import csv
 import io
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,6 +26,8 @@ _COMMENT_PATTERN = re.compile(r" *#(?!N/A|[A-Z/0]+[!?])")
 """A spreadsheet's error value, such as #REF!, does not start a comment."""
 _INDEX_HEADER_PATTERN = re.compile(r"|#|Unnamed: 0|\.\.\.1")
 """What pandas and R call a column of row numbers or row names."""
+RowTest = Callable[[Mapping[str, str]], bool]
+"""Gets the cells, by column, of a line that starts with #. True if its path names a real file."""
 
 
 class Header(NamedTuple):
@@ -89,7 +91,9 @@ def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Heade
     )
 
 
-def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows:
+def split_rows(
+    path: Path, text: str, header: Header, is_workbook: bool, is_data_row: RowTest | None = None
+) -> Rows:
     """Return the data rows below header."""
     lines: Iterator[str] = itertools.islice(io.StringIO(text), header.line_number - 1, None)
     header_line = next(lines)
@@ -103,8 +107,12 @@ def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows
             is_row_start = number == header.line_number + row_end  # and not inside quotes
             if is_row_start and _is_comment(line, header):
                 first_cell, *others = map(str.strip, line.split(header.delimiter))
-                is_ambiguous = is_workbook and any(others) and re.match(r"#\w", first_cell)
-                if is_ambiguous and not is_legacy_reading():
+                is_known = is_data_row is not None and is_data_row(_split_line(line, header))
+                if is_known and names_column(header.names[0], "path"):
+                    yield line
+                    continue
+                has_values = is_known or (is_workbook and any(others))
+                if has_values and re.match(r"#\w", first_cell) and not is_legacy_reading():
                     raise InputError(
                         f"{path}, row {number}: ambiguous: {first_cell!r} may be a value or start "
                         "a comment. Remove the #, or put a space after it for a comment."
@@ -150,6 +158,11 @@ def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows
     if _is_total_row(rows.cells[-column_count:], header):
         del rows.cells[-column_count:], rows.line_numbers[-1]
     return rows
+
+
+def _split_line(line: str, header: Header) -> dict[str, str]:
+    cells = next(csv.reader([line], delimiter=header.delimiter, skipinitialspace=True))
+    return dict(zip(header.names, map(str.strip, cells), strict=False))
 
 
 def _is_comment(line: str, header: Header) -> bool:

@@ -16,7 +16,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
+from orbital_rebalancer.base.legacy_readers import (
+    is_format_8_reading,
+    is_legacy_reading,
+    is_resuming,
+)
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.number_formats import (
     compute_resolution,
@@ -32,7 +36,7 @@ from orbital_rebalancer.scenario.table_headers import (
     names_column,
 )
 from orbital_rebalancer.scenario.table_headers import normalize_name as normalize_name
-from orbital_rebalancer.scenario.table_rows import Header, Rows, find_header, split_rows
+from orbital_rebalancer.scenario.table_rows import Header, Rows, RowTest, find_header, split_rows
 from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, describe_cell_error, read_sheets
 
 MAX_TABLE_BYTES = 256 * 2**20
@@ -50,6 +54,7 @@ _TIMESTAMP_TOLERANCE = 4 * 2.0**-24
 """Only four roundings to float32: a timestamp's magnitude does not indicate its precision."""
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
 _NUMBER_PATTERN = re.compile(r"\W*+\d[\d\s.,'eE+-]*")
+_PATH_PATTERN = re.compile(r".*[./\\][\w-]+")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
 
 
@@ -379,30 +384,38 @@ def read_text(path: Path | str, max_bytes: int = MAX_TABLE_BYTES) -> str:
 
 
 def read_table(
-    path: Path | str, required_columns: Sequence[str], optional_columns: Sequence[str] = ()
+    path: Path | str,
+    required_columns: Sequence[str],
+    optional_columns: Sequence[str] = (),
+    is_data_row: RowTest | None = None,
 ) -> CsvTable:
     """Read the table whose header row has required_columns. Rows above that row are titles."""
     path = Path(path)
-    header, rows = read_rows(path, required_columns)
+    header, rows = read_rows(path, required_columns, is_data_row)
     return CsvTable(path, header, rows, [*required_columns, *optional_columns])
 
 
-def read_rows(path: Path, required_columns: Sequence[str]) -> tuple[Header, Rows]:
+def read_rows(
+    path: Path, required_columns: Sequence[str], is_data_row: RowTest | None = None
+) -> tuple[Header, Rows]:
     """Return the header and the cells of read_table."""
     if is_workbook := path.suffix.lower() in WORKBOOK_SUFFIXES:
         text = _select_sheet(path, required_columns)
     else:
         text = read_text(path).replace("\n\ufeff", "\n")  # Concatenated files have several marks.
     header = find_header(path, text, required_columns)
-    return header, split_rows(path, text, header, is_workbook)
+    return header, split_rows(path, text, header, is_workbook, is_data_row)
 
 
 def _has_only_text(path: Path, text: str, required_columns: Sequence[str]) -> bool:
-    """Whether a sheet has text beside its first column, but no number. Every table has one."""
+    """Whether a sheet has text beside its first column, but neither a number nor a file's path."""
     header = find_header(path, text, required_columns)
     with contextlib.suppress(InputError):
         cells = [cell.strip() for cell in split_rows(path, text, header, True).cells]
         if any(_NUMBER_PATTERN.fullmatch(cell) or describe_cell_error(cell) for cell in cells):
+            return False
+        has_paths = "path" in required_columns and any(map(_PATH_PATTERN.fullmatch, cells))
+        if has_paths and not is_format_8_reading():
             return False
         return any(cell for index, cell in enumerate(cells) if index % len(header.names))
     return False

@@ -4,20 +4,15 @@ import functools
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from importlib.abc import MetaPathFinder
-from importlib.machinery import ModuleSpec
-from types import ModuleType
 from typing import Any
 
 import numpy as np
 from xxhash import xxh3_128_digest
 
+from orbital_rebalancer.base.torch_seeding import seed_torch
 from orbital_rebalancer.scenario.imports import import_object
-
-TORCH_IMPORT_SEED = int.from_bytes(b"import")
-"""With a small seed, an import would repeat the draws of the factory's probes."""
 
 
 def seed_python_and_numpy(entropy: bytes) -> None:
@@ -54,30 +49,6 @@ def fork_random_states(entropy: bytes) -> Iterator[None]:
         yield
 
 
-class _TorchSeeder(MetaPathFinder):
-    """Seeds PyTorch as soon as it is imported, before the importing module can draw from it."""
-
-    def find_spec(
-        self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
-    ) -> ModuleSpec | None:
-        if name != "torch":
-            return None
-        specs = (
-            finder.find_spec(name, path)
-            for finder in sys.meta_path
-            if not isinstance(finder, _TorchSeeder)
-        )
-        if (spec := next(filter(None, specs), None)) and spec.loader:
-            execute_module = spec.loader.exec_module
-
-            def execute_and_seed(module: ModuleType) -> None:
-                execute_module(module)
-                module.default_generator.manual_seed(TORCH_IMPORT_SEED)
-
-            setattr(spec.loader, "exec_module", execute_and_seed)  # noqa: B010
-        return spec
-
-
 def import_seeded_object(import_path: str, key: str) -> Any:
     """Call import_object so that the values which the module draws are equal in every process.
 
@@ -99,17 +70,14 @@ def import_seeded_object(import_path: str, key: str) -> Any:
         )
     previous_states = [get_state() for get_state, _ in accessors]
     seed_python_and_numpy(b"import")
-    if torch:
-        torch.default_generator.manual_seed(TORCH_IMPORT_SEED)
-    seeded_states = [pickle.dumps(get_state()) for get_state, _ in accessors]
-    sys.meta_path.insert(0, seeder := _TorchSeeder())
-    try:
-        return import_object(import_path, key)
-    finally:
-        sys.meta_path.remove(seeder)
-        for index, (get_state, set_state) in enumerate(accessors):
-            if pickle.dumps(get_state()) == seeded_states[index]:
-                set_state(previous_states[index])
+    with seed_torch():
+        seeded_states = [pickle.dumps(get_state()) for get_state, _ in accessors]
+        try:
+            return import_object(import_path, key)
+        finally:
+            for index, (get_state, set_state) in enumerate(accessors):
+                if pickle.dumps(get_state()) == seeded_states[index]:
+                    set_state(previous_states[index])
 
 
 def bind_random_states(factory: Callable[..., object]) -> Callable[..., object]:

@@ -53,7 +53,7 @@ def load_run_dataset(scenario: Scenario) -> Dataset:
         for record in initial_records
         if record.settings == own_record.settings
         and record.training_ranges not in (b"", own_record.training_ranges)
-        and _match_training_ids(record, dataset.image_ids).any()
+        and _match_training_ids(record, _select_ids(record, dataset).image_ids).any()
     )
     if initial_ranges:
         dataset = load_dataset(scenario, initial_ranges)
@@ -65,6 +65,15 @@ def _match_training_ids(record: SplitRecord, image_ids: bytes) -> BoolArray:
     """Return which of record.training_ids are in image_ids."""
     training_ids = np.frombuffer(record.training_ids, "<u8", len(record.training_ids) // 8)
     return np.isin(training_ids, np.frombuffer(image_ids, "<u8"))
+
+
+def _select_ids(record: SplitRecord, dataset: Dataset) -> Dataset:
+    """Return dataset with the ids of format 8, if record has those."""
+    if not (ids := dataset.format_8_ids) or not _match_training_ids(record, ids.image_ids).any():
+        return dataset
+    return dataclasses.replace(
+        dataset, image_ids=ids.image_ids, held_out_ids=ids.held_out_ids, split_records=(ids.record,)
+    )
 
 
 def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
@@ -128,7 +137,7 @@ def _require_disjoint_records(
     scenario: Scenario, dataset: Dataset, metadata: ModelMetadata, subject: str
 ) -> None:
     for record in metadata.splits or _infer_split_records(scenario, metadata, dataset):
-        is_held_out = _match_training_ids(record, dataset.held_out_ids)
+        is_held_out = _match_training_ids(record, _select_ids(record, dataset).held_out_ids)
         if overlap_count := is_held_out.sum():
             raise InputError(
                 f"{subject} was trained on images that this run holds out "
@@ -136,7 +145,7 @@ def _require_disjoint_records(
                 "inflate the accuracies. Use the unchanged data.source of that training with "
                 f"{record.settings}, or a data.source without its images."
             )
-        if _has_unverifiable_split(record, dataset):
+        if _has_unverifiable_split(record, _select_ids(record, dataset)):
             raise InputError(
                 f"{subject} was trained on images of data.source with another split, so this run "
                 "may hold out its training images. Set split so that either the training images "
@@ -163,7 +172,8 @@ def _has_unverifiable_split(record: SplitRecord, dataset: Dataset) -> bool:
 
 def _has_unknown_boundaries(metadata: ModelMetadata, dataset: Dataset) -> bool:
     """Whether dataset is a changed source of a file that records only a sample of its images."""
-    record, own_record = metadata.splits[0], dataset.split_records[0]
+    dataset = _select_ids(record := metadata.splits[0], dataset)
+    own_record = dataset.split_records[0]
     is_in_source = _match_training_ids(record, dataset.image_ids)
     is_sample = len(is_in_source) == SAMPLED_ID_COUNT and not (
         record.training_ranges or record.id_set_hashes
