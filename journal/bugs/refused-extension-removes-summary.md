@@ -10,9 +10,11 @@ A lost server state had the same effect.
 **Options.** Appending the old Finish again would leave the new limits in the log, with an outcome that belongs to the old ones.
 A separate list of the needed files would repeat the leader's rules for recomputing a state and rebuilding tiles.
 
-**Fix.** On one host, the command first runs the leader's own recovery in a child process, and discards its writes. On several hosts that proves nothing,
-because the leader also fetches from the others. There, a file that every host has lost is still noticed only after the Continuation.
+**Fix.** The command first runs the leader's own recovery in a child process, and discards its writes. On several hosts, a leader would also fetch
+from the others. If the recovery fails, host 0 therefore asks them through etcd whether they have a file that it lacks, and refuses if none has.
+If a host does not answer within 20 failure timeouts, it may still have the file, and the job is reopened as before.
 
-**Cost.** One more replay of the log, and one more read of the newest state and the ground's tiles, when `resume` changes limits or reopens a job on one host.
+**Cost.** One more replay of the log, and one more read of the newest state and the ground's tiles, when `resume` reopens a published job, or changes the limits on one host.
 
-**Test.** `test_extension_that_lacks_a_file_changes_nothing` in `tests/runs/test_lost_tensor_files.py`.
+**Test.** `test_extension_that_lacks_a_file_changes_nothing` in `tests/runs/test_lost_tensor_files.py`, and
+`test_extension_is_refused_unchanged_only_if_no_host_has_the_state` in `tests/end_to_end/host_resume/test_etcd_resume.py`.

@@ -1,20 +1,12 @@
-"""Verifies the tensor files of a job that is not running, on host 0."""
-
-import contextlib
-from functools import partial
+"""Verifies the files of the ground's tiles once a job has finished, on host 0."""
 
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.ranges import merge_ranges
-from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.protocol.effects import Effect, LoadTensors, run_effects
-from orbital_rebalancer.protocol.ground.leader import Leader
 from orbital_rebalancer.records.ground import rebuild_tile_file
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.log_reader import LogReader
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.hosts.cluster import wait_for_result
-from orbital_rebalancer.runtime.processes.tasks import Task
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
 
@@ -49,23 +41,3 @@ def has_outdated_ground_inventory(log: StoppedLog) -> bool:
     lost = merge_ranges(bounds for ranges in files.values() for bounds in ranges)
     has_source = log.host_count > 1 or log.scenario.ground.archive
     return lost != reader.facts.lost_ground_tiles or (bool(lost) and has_source)
-
-
-def _recover_leader(job: Job, log: StoppedLog, may_train: bool) -> None:
-    leader, store = Leader(job.build_leader_config(0), 0), TensorStore(log.directory.tensors)
-    with contextlib.closing(log.open_log()) as commit_log:
-        leader.log.add_payloads(entry.payload for entry in commit_log.read_entries())
-
-    def load_file(effect: Effect) -> bytes | None:
-        return store.read_file(effect.name) if isinstance(effect, LoadTensors) else None
-
-    run_effects(leader.require_files(may_train), load_file)
-
-
-@enter_stage("Verifying the files in tensors/")
-def require_leader_files(job: Job, log: StoppedLog, may_train: bool) -> None:
-    """Raise InputError if a leader could not recover from this directory. It changes no file."""
-    settings = job.scenario.cluster
-    function = partial(_recover_leader, job, log, may_train)
-    timeouts_s = settings.failure_timeout_s, settings.stall_timeout_s
-    wait_for_result(Task("the verification of tensors/", function, *timeouts_s))

@@ -39,13 +39,13 @@ from orbital_rebalancer.runs.finishing import (
     upload_after_restart,
     write_summary,
 )
-from orbital_rebalancer.runs.ground_files import require_leader_files
 from orbital_rebalancer.runs.host_directory import (
     discard_unstarted_state,
     remove_summary,
     remove_unstarted_run,
     store_settings,
 )
+from orbital_rebalancer.runs.leader_files import require_leader_files
 from orbital_rebalancer.runs.mirror_repair import repair_mirror
 from orbital_rebalancer.runs.older_charge import append_older_charge
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
@@ -210,7 +210,8 @@ class HostStart:
             log.verify_log(self._identity.job_id)
         if step.limits is not None and not self._verify_limits(step.limits):
             return
-        if log.host_count == 1:  # Otherwise the leader also has the files of the other hosts.
+        # The hosts of an open job all change its limits at once, and have no summary to lose.
+        if log.host_count == 1 or (isinstance(step, Reopen) and self._position.is_published):
             may_train = isinstance(step, SetLimits) or step.polls_satellites
             require_leader_files(self._prepared.job, log, may_train)
         # Hosts that were started together would otherwise depose each other.

@@ -24,6 +24,7 @@ from orbital_rebalancer.results.log_guard import build_violation, raise_entry_vi
 from orbital_rebalancer.results.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.results.log_summary import summarize_log
 from orbital_rebalancer.runs.ground_files import has_outdated_ground_inventory
+from orbital_rebalancer.runs.leader_files import answer_file_query
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runtime.hosts.election import is_reopening
 from orbital_rebalancer.runtime.hosts.enrollment import grant_enrollments, request_enrollment
@@ -149,6 +150,9 @@ class StartReader:
             try:
                 with _translate_malformed_entries():
                     if (head := read_log_head(etcd_log)).length:
+                        if head.outcome and run_id == position.run_id:
+                            store = TensorStore(log.directory.tensors)
+                            answer_file_query(etcd_log, store, position.host_index)
                         return self._read_stored_state(etcd_log, head, identity, position)
             except LogCorruptError:
                 if etcd_log.get_length():

@@ -60,6 +60,29 @@ def test_finished_run_continues_with_a_later_horizon(start_host, resume_host):
     assert (directory / "rounds.csv").read_text().startswith(earlier_rows)
 
 
+def test_extension_is_refused_unchanged_only_if_no_host_has_the_state(start_host, resume_host):
+    settings = SETTINGS | {"training.horizon_s": 150}
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    directories = [launcher.directory for launcher in launchers]
+    states = {path: path.read_bytes() for path in directories[2].glob("tensors/*-state-*")}
+    for directory in directories:
+        for path in directory.glob("tensors/*-state-*"):
+            path.unlink()
+    expected = (directories[0] / "summary.json").read_bytes()
+    options = "--set", "training.horizon_s=200"
+    leader, *others = (resume_host(directory, *options) for directory in directories)
+    leader.wait(exit_status=2)
+    assert "missing or damaged on every reachable host" in leader.read_stderr()
+    assert (directories[0] / "summary.json").read_bytes() == expected
+    for path, content in states.items():
+        path.write_bytes(content)
+    resume_host(directories[0], *options).wait(exit_status=3)  # The others still wait for it.
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
+    assert orbital.open_run(directories[0]).summary["mission_time_s"] > 150
+
+
 def test_interrupted_run_has_tables_and_continues(start_host, resume_host, reference):
     launchers = [start_host(index, SETTINGS, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].wait_for_middle_epoch()

@@ -42,10 +42,10 @@ from orbital_rebalancer.results.writer import restore_deleted_models
 from orbital_rebalancer.runs import (
     cluster_run,
     finishing,
-    ground_files,
     host_directory,
     host_start,
     launch_inputs,
+    leader_files,
     resume,
     start_reader,
     stopped_log,
@@ -298,7 +298,7 @@ class Substitutions:
             (start_reader._lacks_models, _lacks_models),
             (resume._has_damaged_stores, _do_nothing),
             (restore_deleted_models, _do_nothing),
-            (ground_files.require_leader_files, _do_nothing),
+            (leader_files.require_leader_files, _do_nothing),
             (gauge_file.read_gauges, lambda root: {}),
             # Runs of earlier formats
             (append_older_charge, _do_nothing),
