@@ -211,9 +211,10 @@ def test_weights_that_a_module_draws_on_import_are_reproducible(tmp_path):
         "task.learning_rate *= GENERATOR.random()",
     ],
 )
-def test_state_outside_the_task_is_refused_if_satellites_share_it(tmp_path, on_train):
-    pytest.importorskip("torch")
+@pytest.mark.parametrize("model", ["mlp", "conv_net"])
+def test_state_outside_the_task_is_refused(tmp_path, on_train, model):
+    if model == "conv_net":
+        pytest.importorskip("torch")
     write_plugin(tmp_path, "GENERATOR = np.random.default_rng(0)", on_train=on_train)
-    run_command("plan", *OPTIONS, cwd=tmp_path)
-    options = [*OPTIONS, "--set=training.model=conv_net"]
+    options = [*OPTIONS, f"--set=training.model={model}"]
     assert "task.state" in run_command("plan", *options, cwd=tmp_path, exit_status=2).stderr

@@ -24,6 +24,7 @@ from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.client_round import ClientInput
 from orbital_rebalancer.training.codecs.packing import add_updates, compute_checksum
+from orbital_rebalancer.training.components import get_components
 from orbital_rebalancer.training.global_random import import_seeded_object
 from orbital_rebalancer.training.models.export import read_model, save_model
 from orbital_rebalancer.training.models.network import Network
@@ -33,6 +34,7 @@ from orbital_rebalancer.training.models.stages import (
     list_stages,
 )
 from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.repeatability import call_twice
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import (
     ServerState,
@@ -154,24 +156,25 @@ def _run_round(
 ) -> Float32Array:
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(scenario.seed))
     timeout_s, is_custom = scenario.cluster.stall_timeout_s, is_import_path(recipe.algorithm)
-    is_shared = is_custom and not (isinstance(trainer.model, Network) or is_resuming())
+    components, is_repeated = get_components(layout, recipe), is_custom and not is_resuming()
+    update_sums: list[PackedUpdate] = []
 
-    def compute_sum() -> PackedUpdate:
+    def compute_sum() -> int:
         with limit_call(f"local training with {recipe.algorithm!r}", timeout_s):
-            return _compute_update_sum(trainer, state, recipe, tiles, labels)
+            update_sums[:] = [_compute_update_sum(trainer, state, recipe, tiles, labels)]
+        return compute_checksum(update_sums[0])
 
-    for round_index in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
-        checksum = compute_checksum(update_sum := compute_sum())
-        # TorchScript's rounding may change during the first round.
-        if is_shared and round_index and compute_checksum(compute_sum()) != checksum:
-            raise InputError(
-                f"training.algorithm = {recipe.algorithm!r}: two calls of train with equal tasks "
-                "returned different updates. With a PyTorch model, satellites share the client "
-                "and its module. Keep state in task.state, and draw from np.random or random."
-            )
+    def take_step() -> ServerState:
         name = f"the server's step of {recipe.algorithm!r}"
         with limit_call(name, timeout_s) if is_custom else nullcontext():
-            state = apply_update(layout, state, recipe, update_sum).state
+            return apply_update(layout, state, recipe, update_sums[0]).state
+
+    for round_index in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
+        if is_repeated and round_index:  # TorchScript's rounding may change during the first round.
+            call_twice(compute_sum, components.client)
+        else:
+            compute_sum()
+        state = call_twice(take_step, components.server) if is_repeated else take_step()
     return expand_published_parameters(layout, state)
 
 

@@ -309,3 +309,55 @@ def test_defaults_accept_the_boolean_trainer_keys(register_algorithm, key, value
     assert register_algorithm(**{key: value}) == expected
     register_algorithm(**{key: not value})
     assert build_recipe(NAME, settings) == expected
+
+
+class ResidualClient(Client):
+    def train(self, task):
+        change = super().train(task) + vars(self).get("residual", 0)
+        self.residual = change / 2
+        return change - self.residual
+
+
+class MomentumServer(Server):
+    def compute_step(self, task):
+        self.velocity = 0.8 * vars(self).get("velocity", 0) + task.change
+        return self.velocity
+
+
+class LateDecayServer(Server):
+    """Its counter has no effect in the trial rounds."""
+
+    def compute_step(self, task):
+        self.step_count = vars(self).get("step_count", 0) + 1
+        return task.change / (1 + self.step_count // 100)
+
+
+class CachingClient(Client):
+    def train(self, task):
+        mask = vars(self).setdefault("mask", np.arange(self.layout.size) % 2)
+        self.scratch = super().train(task) * mask
+        return self.scratch.astype(np.float32)
+
+
+def validate_algorithm():
+    scenario, fleet = load_scenario(None, {"training.algorithm": NAME}), Fleet()
+    validate_training(
+        scenario, build_trainer(scenario, SPEC), SPEC, fleet.tiles[0], fleet.labels[0]
+    )
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+@pytest.mark.parametrize(
+    ("client", "server", "expected"),
+    [
+        (ResidualClient, Server, "ResidualClient.train with equal tasks returned different"),
+        (Client, MomentumServer, "MomentumServer.compute_step with equal tasks returned different"),
+        (Client, LateDecayServer, "changed self.step_count"),
+    ],
+)
+def test_state_in_an_attribute_is_refused(register_algorithm, client, server, expected):
+    register_algorithm(CachingClient)
+    validate_algorithm()
+    register_algorithm(client, server)
+    with pytest.raises(InputError, match=expected):
+        validate_algorithm()

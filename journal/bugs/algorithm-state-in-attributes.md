@@ -1,0 +1,29 @@
+# An algorithm with state in `self` gave another model on each engine
+
+## Symptom
+The independent test of the clients found it for a `ClientAlgorithm`, and the test of the leads for a `ServerOptimizer`. A top-k client that kept its
+residual in `self` reached 0.258 on real processes, and 0.294 in-process. Both runs exited 0 and passed `check`. `run` uses the first engine, and grids the second.
+
+## Cause
+A process builds one client and one server object. In one process, each satellite therefore added the previous satellite's residual, and a leader and its
+standbys stepped the same momentum. The trial rounds looked for such state only in clients, and only with a PyTorch model. A restart also forgets it.
+
+## Options
+| Option | Verdict |
+|---|---|
+| One object for each satellite | The engines would agree, but a restart, a `resume` or a model worker would still change the result. |
+| A new object for each call | All runs would agree, on an algorithm without the momentum that its author wrote. |
+| Refuse any change of an attribute | It also refuses caches and scratch arrays, which are harmless. |
+| Call twice with equal tasks, and compare the results | It misses a counter that matters only after the three trial rounds. |
+| The same, and compare the attributes after both calls | Chosen. A cache is equal after both, and a counter is not. |
+
+## Fix
+`call_twice` applies the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
+
+## Cost
+A user's algorithm takes three more trial steps of the server, and with a built-in model two more trial sums. A counter that only serves logging is now refused too.
+A run that has already started is not tested again. A global variable that first matters after the third round is still not detected.
+
+## Test
+`test_state_in_an_attribute_is_refused` in `tests/training/algorithms/test_user_algorithms.py`. `test_state_outside_the_task_is_refused` in
+`tests/cli/test_plugin_side_effects.py` used to assert that a built-in model permits such state. It now asserts the refusal.
