@@ -28,5 +28,8 @@ of files and the decision to reopen a job all covered only satellites and models
 - The list that protects the ground's files from deletion follows from the committed state. It was updated by hand.
 
 **Cost.** Two reads of the ground's files at the end, and one more replay of the log, only in jobs with `ground.tiles_per_s`. No further sync without a fault.
+At first, each read also listed `tensors/` to detect a rollback, which took 4.3 s for 1,000 files of tiles beside 1,000 models. The listing is now
+repeated only if the directory has changed.
 
-**Tests.** `tests/protocol/ground/test_ground_owner.py` and `tests/runs/test_lost_tensor_files.py`.
+**Tests.** `tests/protocol/ground/test_ground_owner.py` and `tests/runs/test_lost_tensor_files.py`, and
+`test_resume_verifies_the_tiles_of_a_host_that_missed_the_horizon` in `tests/end_to_end/host_faults/test_host_membership.py`.

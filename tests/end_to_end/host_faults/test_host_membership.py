@@ -96,6 +96,29 @@ def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement
     assert get_outcome(summary) == get_outcome(incomplete)
 
 
+def test_resume_verifies_the_tiles_of_a_host_that_missed_the_horizon(start_host, resume_host):
+    settings = {"cluster.failure_timeout_s": 2, "training.objective": "accuracy"}
+    settings["training.horizon_s"] = 300
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    incomplete = launchers[0].wait(exit_status=4)
+    launchers[1].wait()
+    assert incomplete["unverified_tile_count"] > 0
+    leader = resume_host(launchers[0].directory, "--set", "cluster.failure_timeout_s=30")
+    wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
+    others = [
+        resume_host(launcher.directory, "--set", "cluster.failure_timeout_s=30")
+        for launcher in launchers[1:]
+    ]
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
+    wait_until(lambda: leader.process.poll() is not None)
+    # The SIGKILL may or may not have cost the killed host's history its last events.
+    summary = leader.wait(exit_status=4 if leader.process.returncode else 0)
+    assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
+    assert get_outcome(summary) == get_outcome(incomplete)
+
+
 def test_launch_on_other_hosts_under_a_running_job_s_name_is_refused(
     start_host, start_launcher, etcd_settings, reference, tmp_path
 ):

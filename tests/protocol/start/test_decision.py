@@ -321,6 +321,12 @@ HOST_ZERO_ROWS = {
         RESUME,
         Exit(),
     ),
+    "tiles are verified again without an epoch": (
+        replace(HORIZON_ZERO, lacks_tiles=True, needs_inventories=True),
+        FINISHED,
+        RESUME,
+        Reopen(None, polls_satellites=False),
+    ),
     "models are fetched": (
         replace(HORIZON_ZERO, lacks_models=True),
         FINISHED,
@@ -407,6 +413,7 @@ def list_positions():
             yield (position := build_host(index, length, outcome, **fields))
             yield replace(position, is_published=False, lacks_models=True)
             yield replace(position, lacks_tiles=True)
+            yield replace(position, needs_inventories=position.is_published)
             yield replace(position, mirror=build_head(0 if index else length - 1))
 
 
@@ -418,7 +425,7 @@ def list_logs():
         yield build_deleted_log(10, outcome, limits=limits)
         yield build_log(10, outcome, limits, has_leader=True)
         yield build_log(10, outcome, limits, is_archive_current=False)
-        for enrollment in "pending", "granted", "denied":
+        for enrollment in "pending", "granted", "denied", "conflict":
             yield build_log(10, outcome, limits, enrollment=enrollment)
 
 

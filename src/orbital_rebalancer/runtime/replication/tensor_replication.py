@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
@@ -40,13 +41,19 @@ MAX_RESULT_UPLOAD_BYTES = 2**29
 """The most that is left in etcd for a host 0 that is absent at the end of the job."""
 
 
+@lru_cache(maxsize=1)
+def _find_newest_file(directory: Path, modification_time_ns: int) -> tuple[int, str]:
+    """Return its version and name. A leader asks before it loads each of the ground's files."""
+    matches = filter(None, map(FILE_NAME_PATTERN.match, TensorStore(directory).list_files()))
+    return max(((int(match[1]), match[0]) for match in matches), default=(0, ""))
+
+
 def verify_log_version(store: TensorStore, log_version: int) -> None:
     """Raise ConflictError if a stored file proves that a later version was committed."""
-    for match in filter(None, map(FILE_NAME_PATTERN.match, store.list_files())):
-        if int(match[1]) > log_version + 1:
-            raise ConflictError(
-                f"tensors/{match[0]} exists, but the log is at version {log_version}"
-            )
+    with contextlib.suppress(FileNotFoundError):
+        version, name = _find_newest_file(store.directory, store.directory.stat().st_mtime_ns)
+        if version > log_version + 1:
+            raise ConflictError(f"tensors/{name} exists, but the log is at version {log_version}")
 
 
 def write_tensor_files(store: TensorStore, effect: StoreTensors) -> None:
