@@ -1,9 +1,12 @@
 """Plans the epochs that only poll the satellites and restore lost tiles."""
 
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -46,6 +49,26 @@ SHORTENED_TIME_RATIO = 1.1
 def may_postpone_restoration(training: TrainingSettings, time_s: float) -> bool:
     """Return whether the job can expect to restore its tiles after its target."""
     return not training.has_fixed_duration and time_s < MAX_POSTPONED_SHARE * training.horizon_s
+
+
+def build_transfer_epoch(
+    snapshot: PlannerInput,
+    hop_counts: IntArray,
+    pack: Callable[[IntArray], tuple[RoundDraft, PackedTransfers]],
+) -> tuple[Schedule, RoundDraft]:
+    """pack drafts an epoch whose plans have rows for hop_counts[N] TILES hops, and fills it.
+
+    The relays are known only afterwards. If their plans lack rows, the epoch is drafted again.
+    """
+    draft, packed = pack(hop_counts)
+    schedule = draft.build_schedule(snapshot, packed)
+    if len(schedule.transfers) < len(packed.transfers):
+        ends, count = np.append(packed.hops["source"], packed.hops["target"]), len(hop_counts)
+        larger, packed = pack(np.maximum(hop_counts, np.bincount(ends, minlength=count)[:count]))
+        retry = larger.build_schedule(snapshot, packed)
+        if _sum_tile_bits(retry) > _sum_tile_bits(schedule):
+            return retry, larger
+    return schedule, draft
 
 
 def _sum_tile_bits(schedule: Schedule) -> float:
@@ -136,8 +159,14 @@ class RestorationPlanner:
     def _schedule_uplinks(
         self, snapshot: PlannerInput, duration_s: float
     ) -> tuple[Schedule, RoundDraft]:
-        world, count = self._world, self._world.satellite_count
         hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
+        pack = partial(self._pack_uplinks, snapshot, duration_s)
+        return build_transfer_epoch(snapshot, hop_counts, pack)
+
+    def _pack_uplinks(
+        self, snapshot: PlannerInput, duration_s: float, hop_counts: IntArray
+    ) -> tuple[RoundDraft, PackedTransfers]:
+        world, count = self._world, self._world.satellite_count
         draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
         draft = draft.add_probes(world, snapshot)
         forest, budgets_wh = draft.forest, SPENDABLE_ENERGY_SHARE * draft.margins_wh
@@ -146,7 +175,7 @@ class RestorationPlanner:
         state.missing_counts[list(snapshot.possibly_leased)] = 0
         # Tiles that arrive before the report need no further epoch for their handoff.
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
-        return draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state)), draft
+        return draft, self._router.pack(FlowPlan(), state)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """An epoch without a round has no updates to collect again."""

@@ -142,7 +142,11 @@ def build_lost_hop(cluster, kind, session_index):
 @pytest.mark.parametrize("kind", [HopKind.BROADCAST, HopKind.REDUCE], ids=["plan", "report"])
 def test_failed_session_loses_no_finished_update(tmp_path, kind):
     """The second session requests the first update, and starts the next training."""
-    cluster = run_pass_job(tmp_path, [build_lost_hop(run_pass_job(tmp_path, []), kind, 1)])
+    reference = run_pass_job(tmp_path, [], **{"training.buffer_size": 3})
+    _, session = list_sessions(reference, 0)[1]
+    assert session["update_epoch"] and session["pass_end_s"]
+    faults = [build_lost_hop(reference, kind, 1)]
+    cluster = run_pass_job(tmp_path, faults, **{"training.buffer_size": 3})
     trained_epochs = [
         event.epoch
         for event in cluster.events

@@ -212,6 +212,20 @@ def test_small_battery_is_not_left_idle_by_long_restoration_epochs(tmp_path):
     assert_all_tiles_are_held(cluster)
 
 
+@pytest.mark.simulated
+def test_plan_on_a_slow_uplink_has_rows_for_the_relays_of_a_restoration(tmp_path):
+    """The plan of sat1 comes through sat3, and its tiles through sat2."""
+    rows = ["gs0,sat2,0,9000,1e5", "gs1,sat3,0,9000,1e5", "gs0,sat0,0,9000,4e5"]
+    rows += ["sat2,sat1,0,9000,1e9", "sat3,sat1,0,9000,1e9"]
+    settings = write_contacts(tmp_path, rows, satellites=())
+    settings |= {"data.tile_bytes": 1e4, "training.model_bytes": 1e4}
+    faults = [build_fault("wipe_disk", (1,), 25, 25)]
+    cluster = run_to_target(tmp_path, faults, **settings)
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    counts = [item.transfers["tile_count"].sum() for item in schedules if item.is_restoration]
+    assert max(counts) > 20
+
+
 @pytest.mark.processes
 def test_job_with_short_outages_ends_soon_after_its_target(tmp_path):
     """After the last disk fault, a satellite's outage does not make the job await it again."""

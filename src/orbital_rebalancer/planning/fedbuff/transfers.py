@@ -5,6 +5,7 @@ They have no sessions, because their forests use the same ground links.
 
 import math
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,12 +21,13 @@ from orbital_rebalancer.planning.redistribution import count_free_tiles
 from orbital_rebalancer.planning.restoration_planner import (
     RESERVED_HOP_COUNT,
     SPENDABLE_ENERGY_SHARE,
+    build_transfer_epoch,
 )
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
-from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_control_epoch
 from orbital_rebalancer.planning.spending import compute_restoration_budget
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.predictor import build_predictor
@@ -78,7 +80,20 @@ class TransferScheduler:
         class_counts = np.count_nonzero(snapshot.missing_counts, axis=1)
         if demand is not None:
             class_counts += snapshot.held_counts.shape[1]
-        hop_counts = RESERVED_HOP_COUNT * class_counts
+        pack = partial(self._pack_transfers, snapshot, demand)
+        schedule, draft = build_transfer_epoch(snapshot, RESERVED_HOP_COUNT * class_counts, pack)
+        has_receipts = np.isin(open_rows["target"], draft.forest.members).any()
+        if not (len(schedule.transfers) or has_receipts):
+            return None, next_s
+        next_s = 2 * schedule.deadline_s - start_s
+        exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
+        reason = demand.reason if demand else None
+        return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
+
+    def _pack_transfers(
+        self, snapshot: PlannerInput, demand: Demand | None, hop_counts: IntArray
+    ) -> tuple[RoundDraft, PackedTransfers]:
+        world = self._world
         draft = draft_control_epoch(world, self._budget, snapshot, EPOCH_S, hop_counts)
         draft = draft.add_probes(world, snapshot)
         share = SPENDABLE_ENERGY_SHARE if snapshot.missing_counts.any() else MOVING_ENERGY_SHARE
@@ -93,14 +108,7 @@ class TransferScheduler:
         plan = FlowPlan()
         if demand is not None:
             plan = self._router.solve(demand, routing, snapshot.time_s, deadline_s)
-        schedule = draft.build_schedule(snapshot, self._router.pack(plan, routing))
-        has_receipts = np.isin(open_rows["target"], draft.forest.members).any()
-        if not (len(schedule.transfers) or has_receipts):
-            return None, next_s
-        next_s = 2 * deadline_s - start_s
-        exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
-        reason = demand.reason if demand else None
-        return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
+        return draft, self._router.pack(plan, routing)
 
     def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
         """Return when the ground next reaches an owner of missing tiles, from min_time_s on.
