@@ -45,6 +45,7 @@ CLIENT = np.dtype(
         ("pass_end_s", "<f8"),  # of the pass in which it has begun
         ("overdue", PENDING_UPDATE),  # requested in the session of that training, without a report
         ("session_s", "<f8"),  # the commit of the last session
+        ("plan_s", "<f8"),  # the commit of the last plan that was sent to it, of any kind
     ]
 )
 """What the ground knows of one satellite."""

@@ -11,6 +11,7 @@ from support.fedbuff_jobs import (
     run_cluster,
     run_reference,
 )
+from support.final_polling import assert_all_tiles_are_held
 from support.orbit_jobs import (
     build_cluster,
     build_fault,
@@ -182,6 +183,23 @@ def test_every_pass_of_an_owner_restores_its_tiles(tmp_path):
     )
     assert any(len(commit.lost) for commit in list_records(cluster, Commit))
     assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("recovery_s", [10, 380])
+def test_owner_without_a_session_is_polled_and_restored(tmp_path, recovery_s):
+    """Only relays reach sat1. The first poll finds it down if it recovers late."""
+    settings = {"training.algorithm": "fedbuff", "training.aggregator": "ground"}
+    settings |= {"planner.policy": "none", "faults.random_per_hour": 1e-9}
+    job = build_mesh_job(
+        tmp_path, **settings, **{"training.horizon_s": 600, "data.tile_bytes": 1e6}
+    )
+    cluster = build_cluster(job, [build_fault("wipe_disk", (1,), 10, recovery_s)], job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    assert not list_sessions(cluster, 1)
+    assert_all_tiles_are_held(cluster)
 
 
 @pytest.mark.simulated

@@ -1,6 +1,7 @@
 """How an epoch changes the ExchangeState."""
 
 from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState
 from orbital_rebalancer.records.schedule import Schedule
 
@@ -43,6 +44,8 @@ def advance_exchange(
             client["byte_count"] = stop_byte
         elif base_epoch and reported[satellite]:
             client["base_epoch"] = 0
+    targets = schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST]
+    clients["plan_s"][targets] = schedule.deadline_s
     has_ended = (clients["last_epoch"] == 0) & (clients["end_s"] <= schedule.deadline_s)
     clients["last_epoch"][has_ended] = epoch
     files = state.broadcast_files | {epoch: outcome.broadcast_file}

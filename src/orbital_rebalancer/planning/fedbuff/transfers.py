@@ -10,7 +10,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.forecast.snapshots import apply_transfers, delay_snapshot
@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.policies.registry import build_policy, read_table_counts
 from orbital_rebalancer.planning.redistribution import count_free_tiles
 from orbital_rebalancer.planning.restoration_planner import (
+    MAX_POSTPONED_SHARE,
     RESERVED_HOP_COUNT,
     SPENDABLE_ENERGY_SHARE,
     build_transfer_epoch,
@@ -40,6 +41,9 @@ from orbital_rebalancer.scenario.schema import Scenario
 EPOCH_S = 30.0
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
+POLL_S = 2.0
+POLL_INTERVAL_SHARE = 0.1
+"""Of training.horizon_s. In its second half, this long without a plan triggers a poll."""
 SLOT_S = 10.0
 """The resolution of the search for the next contact with an owner of missing tiles."""
 
@@ -74,9 +78,11 @@ class TransferScheduler:
         planning_s = charge.solve_s if charge and demand is not None else 0.0
         end_s = min(self._scenario.training.horizon_s, world.contacts.end_s)
         has_work = demand or len(open_rows) or snapshot.missing_counts.any()
-        if not has_work or next_s + planning_s >= end_s:
+        if next_s + planning_s >= end_s:
             return None, next_s
-        snapshot = delay_snapshot(snapshot, world, planning_s)
+        if not has_work:
+            return self._schedule_poll(snapshot)
+        undelayed, snapshot = snapshot, delay_snapshot(snapshot, world, planning_s)
         class_counts = np.count_nonzero(snapshot.missing_counts, axis=1)
         if demand is not None:
             class_counts += snapshot.held_counts.shape[1]
@@ -84,7 +90,7 @@ class TransferScheduler:
         schedule, draft = build_transfer_epoch(snapshot, RESERVED_HOP_COUNT * class_counts, pack)
         has_receipts = np.isin(open_rows["target"], draft.forest.members).any()
         if not (len(schedule.transfers) or has_receipts):
-            return None, next_s
+            return self._schedule_poll(undelayed)
         next_s = 2 * schedule.deadline_s - start_s
         exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
         reason = demand.reason if demand else None
@@ -110,18 +116,43 @@ class TransferScheduler:
             plan = self._router.solve(demand, routing, snapshot.time_s, deadline_s)
         return draft, self._router.pack(plan, routing)
 
+    def _schedule_poll(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:
+        """Return a brief epoch without tiles, if it reaches a satellite whose poll is due."""
+        world, time_s, next_s = self._world, snapshot.time_s, snapshot.time_s + EPOCH_S
+        due = np.flatnonzero(self._list_poll_times_s(snapshot) <= time_s)
+        for duration_s in (POLL_S, SLOT_S) if len(due) else ():
+            draft = draft_control_epoch(world, self._budget, snapshot, duration_s)
+            draft = draft.add_probes(world, snapshot)
+            if np.isin(due, draft.hops["target"]).any():
+                schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan()))
+                exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
+                return replace(schedule, exchange=exchange), next_s
+        return None, next_s
+
+    def _list_poll_times_s(self, snapshot: PlannerInput) -> FloatArray:
+        """Return when each owner is due for a poll, since without a session it reports no loss."""
+        faults, horizon_s = self._scenario.faults, self._scenario.training.horizon_s
+        may_lose_tiles = faults.schedule or faults.has_random_faults
+        if not (may_lose_tiles and self._scenario.ground.archive and snapshot.exchange):
+            return np.full(len(snapshot.silent), math.inf)
+        times_s = snapshot.exchange.clients["plan_s"] + POLL_INTERVAL_SHARE * horizon_s
+        is_owner = (snapshot.held_counts + snapshot.missing_counts).any(axis=1)
+        return np.where(is_owner, times_s.clip(MAX_POSTPONED_SHARE * horizon_s), math.inf)
+
     def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
-        """Return when the ground next reaches an owner of missing tiles, from min_time_s on.
+        """Return when the ground can next restore tiles, or poll for lost ones, from min_time_s on.
 
         The search covers the longest epoch of sessions. Return infinity without such a time.
         """
-        is_owner = snapshot.missing_counts.any(axis=1) & ~snapshot.silent
-        if not is_owner.any() or min_time_s >= self._world.contacts.end_s:
+        due_s, span_s = self._list_poll_times_s(snapshot), self._scenario.training.contact_wait_s
+        due_s[snapshot.missing_counts.any(axis=1) & ~snapshot.silent] = min_time_s
+        if due_s.min() >= min_time_s + span_s or min_time_s >= self._world.contacts.end_s:
             return math.inf
-        span_s, later = self._scenario.training.contact_wait_s, replace(snapshot, time_s=min_time_s)
+        later = replace(snapshot, time_s=min_time_s, silent=snapshot.silent & np.isinf(due_s))
         timeline = build_timeline(self._world, later, span_s, math.ceil(span_s / SLOT_S))
-        slots = np.flatnonzero(timeline.compute_ground_rates()[:, is_owner].any(axis=1))
-        return float(timeline.bounds_s[slots[0]]) if len(slots) else math.inf
+        times_s = np.maximum(timeline.bounds_s[:-1, None], due_s)
+        is_reached = (timeline.compute_ground_rates() > 0) & (times_s < timeline.bounds_s[1:, None])
+        return float(times_s[is_reached].min(initial=math.inf))
 
     def _compute_demand(self, snapshot: PlannerInput) -> Demand | None:
         """Return the policy's demand once the open transfers are complete, unless it is empty."""
