@@ -92,6 +92,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [unscheduled-faults](unscheduled-faults.md): Detecting real faults of processes and hosts.
 - [process-supervision](process-supervision.md): One supervisor for every child process.
 - [leader-replacement](leader-replacement.md): Replacing a leader that runs but cannot commit.
+- [tile-restoration](tile-restoration.md): What finds and restores lost tiles in each mode.
 - [last-copies](last-copies.md): Recovering tiles from former owners at the end of a run.
 
 ## Storage and the log
