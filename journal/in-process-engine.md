@@ -29,6 +29,8 @@ One thread would wait for every sync in turn. These were the choices, of which o
 
 The commit log, the tensors, the contact plan and the injector's files are synced as with processes.
 
+That choice broke the promise of `resume` after a power loss. The engine now [syncs in batches](bugs/power-loss.md).
+
 ## Equality
 
 `tests/end_to_end/runs/test_engines.py` compares all summary keys but the wall-clock ones on varied scenarios. Seven further seeds with random

@@ -30,7 +30,7 @@ With all other work of that time, the checked reference run (seed 312, 32 idle c
 |---|---|
 | The gauge | Stays. A debit reaches it before its action. |
 | The journal's account | The gauge's slot of 512 bytes now holds a copy of the account, which recovery appends to the journal if it is newer. The journal is still synced if the account has over 432 bytes, after a release of tiles, and at each scrub. |
-| The client state and its directory | The log is synced after every 128 KiB. The state is only a training aid, so a power loss may take it back to an older version. A kill loses nothing. |
+| The client state and its directory | The log is synced after every 128 KiB. The state is only a training aid, so a power loss may take it back to an older version. A kill loses nothing. That was wrong, and [has been undone](bugs/power-loss.md). |
 
 A job with scheduled faults writes no copy, because it would undo a fault that replaces the journal by an older one.
 

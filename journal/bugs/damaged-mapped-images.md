@@ -29,4 +29,4 @@ follows its computation, so it also covers damage during it. A mismatch ends the
 Labels, tables and weights were mapped too, and some stayed views of their files. They are now read into memory and verified there.
 
 ## Test
-`tests/jobs/test_damaged_pixels.py`. Ten of its eleven cases failed before. The other one shows that the cache's labels were already copies.
+`tests/jobs/test_damaged_inputs.py`. Ten of its eleven cases of images failed before. The other one shows that the cache's labels were already copies.

@@ -18,4 +18,4 @@ Ignoring the debits that precede the gauge's time would also work, but would wea
 All four affected satellites had a `low_income` fault, so the shutdown rule seemed to be wrong. It only made the lost energy visible sooner.
 
 ## Test
-`tests/runtime/files/test_gauge_file.py`.
+`tests/runtime/files/test_gauge_file.py`. The independent audit found the same bug with Ctrl-C, and its reproduction passes with this fix.

@@ -4,9 +4,10 @@ import msgspec
 import pytest
 
 from orbital_rebalancer.compat.conversion.fault_checkpoint import restore_fault_checkpoint
-from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint, FaultSchedule
+from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.records.history import DiskDamaged, FaultInjected
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.faults.disk_injector import read_fault_checkpoint
 
 FIRST = FaultInjected("random-1-0", "wipe_disk", (0,), False, 10.0, 1.0)
 SECOND = FaultInjected("random-2-0", "wipe_disk", (0,), False, 20.0, 1.0)
@@ -34,7 +35,6 @@ def test_only_faults_without_their_damage_fire_after_a_restoration(tmp_path, eve
     restore_fault_checkpoint(directory, 0)
     fired_ids = None
     if directory.fault_checkpoint.exists():
-        data = directory.fault_checkpoint.read_bytes()
-        schedule = FaultSchedule([], range(1), msgspec.msgpack.decode(data, type=FaultCheckpoint))
+        schedule = FaultSchedule([], range(1), read_fault_checkpoint(directory))
         fired_ids = [key for key, _, _ in schedule.begin_attempt(3, 30.0, 40.0, {}).fired]
     assert fired_ids == expected_ids

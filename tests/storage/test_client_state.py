@@ -1,3 +1,5 @@
+import contextlib
+import itertools
 from random import Random
 
 import numpy as np
@@ -8,6 +10,7 @@ from orbital_rebalancer.storage.client_state import (
     FULL_LOG_BYTES,
     LOG_NAME,
     ClientStateLog,
+    MemoryStateVersions,
 )
 
 RECORDS_PER_LOG = 4
@@ -19,11 +22,12 @@ class Satellite:
 
     def __init__(self, seed=0, **disk_options):
         self.disk, self.damaged_names = MemoryDisk(Random(seed), **disk_options), []
+        self.versions = MemoryStateVersions()
         self.restart()
 
     def restart(self):
         self.disk.open_directory()
-        self.log = ClientStateLog(self.disk, self.damaged_names.append)
+        self.log = ClientStateLog(self.disk, self.damaged_names.append, versions=self.versions)
 
     def save_value(self, model_version, value, byte_count=SMALL_BYTES):
         self.log.save_state(model_version, {"variate": np.full(byte_count // 8, value)})
@@ -70,16 +74,54 @@ def test_repeated_rounds_leave_the_same_files():
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_power_loss_undoes_only_the_states_since_the_last_full_log(seed):
-    satellite, round_count = Satellite(seed), RECORDS_PER_LOG + 1 + seed % 9
-    for version in range(round_count):
+def test_client_state_survives_a_power_loss_and_ignores_a_repeated_round(seed):
+    satellite, rng, previous = Satellite(seed), Random(seed), None
+    for version in range(3 * RECORDS_PER_LOG):
+        for value in range(100 * version, 100 * version + rng.randint(1, 2)):
+            satellite.save_value(version, value)
+            if rng.random() < 0.7:
+                satellite.disk.lose_power()
+                satellite.restart()
+            assert satellite.load_value(version) == previous
+            assert satellite.load_value(version + 1) == value
+        previous = value
+    assert not satellite.damaged_names
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("operation_count", range(12))
+def test_power_loss_during_a_save_is_no_damage(operation_count, is_repeated):
+    counts = itertools.count()
+
+    def interrupt_save():
+        if is_armed and next(counts) == operation_count:
+            raise KeyboardInterrupt
+
+    is_armed, satellite = False, Satellite(operation_count, on_operation=interrupt_save)
+    for version in range(RECORDS_PER_LOG + is_repeated):
         satellite.save_value(version, version)
+    is_armed = True
+    with contextlib.suppress(KeyboardInterrupt):
+        satellite.save_value(RECORDS_PER_LOG, -1)
+    is_armed = False
     satellite.disk.lose_power()
     satellite.restart()
-    synced_count = (round_count - 1) // RECORDS_PER_LOG * RECORDS_PER_LOG
-    assert synced_count - 1 <= satellite.load_value(round_count) < round_count
-    satellite.save_value(round_count, -1)
-    assert satellite.load_value(round_count + 1) == -1
+    assert satellite.load_value(RECORDS_PER_LOG) == RECORDS_PER_LOG - 1
+    assert not satellite.damaged_names
+
+
+@pytest.mark.parametrize("model_version", [2, 3], ids=["repeated", "next"])
+@pytest.mark.parametrize("kept_count", [0, 1, 2])
+def test_lost_or_older_state_is_reported(kept_count, model_version):
+    satellite, copies = Satellite(), []
+    for version in range(3):
+        copies.append(satellite.disk.copy_files())
+        satellite.save_value(version, version)
+    satellite.disk.replace_files(copies[kept_count])
+    satellite.restart()
+    is_intact = satellite.load_value(model_version) == model_version - 1
+    assert is_intact == (kept_count == model_version)
+    assert satellite.damaged_names == ([] if is_intact else [LOG_NAME])
 
 
 def test_corrupt_state_is_empty_and_reported():

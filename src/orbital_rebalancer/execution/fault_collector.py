@@ -72,6 +72,8 @@ class _StoreState:
             case DiskDamaged():
                 self.expected_tiles = []  # A restart would not find all of them in the journal.
                 return self._attribute_corruption("its journal was damaged")
+            case FileDamaged() if self.stage == "recovered":  # No further Recovered event follows.
+                return None
             case FileDamaged():
                 return self._attribute_corruption(f"its file {event.name} was damaged")
             case Recovered() | Stored():

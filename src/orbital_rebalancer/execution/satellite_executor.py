@@ -39,7 +39,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent, UpdateCorrupted
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import NamedTensors
-from orbital_rebalancer.storage.client_state import ClientStateLog
+from orbital_rebalancer.storage.client_state import ClientStateLog, StateVersions
 from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -142,12 +142,15 @@ class SatelliteExecutor:
         satellite_count: int,
         has_barrier: bool,
         flush_frames: Callable[[], None] = lambda: None,
+        state_versions: StateVersions | None = None,
     ) -> None:
         """flush_frames writes the queued frames now, instead of after the event."""
         self._flush_frames = flush_frames
         self.machine, machine.has_faults = machine, has_barrier
         self._store = store
-        self._client_states = ClientStateLog(store.disk, store.record_damage, not has_barrier)
+        self._client_states = ClientStateLog(
+            store.disk, store.record_damage, not has_barrier, state_versions
+        )
         self._environment = environment
         self._link_sensor = LinkSensor(machine.satellite, environment.read_contacts)
         self._satellite = machine.satellite

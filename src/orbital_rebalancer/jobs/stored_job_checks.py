@@ -33,7 +33,11 @@ def describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
 
 def list_world_changes(directory: RunDirectory, job: Job) -> Iterator[str]:
     if directory.world.exists() and not _has_same_world(directory, job):
-        yield describe_changed_inputs(job, "the contacts or batteries", "constellation.")
+        change = describe_changed_inputs(job, "the contacts or batteries", "constellation.")
+        yield (
+            f"{change} (if a disk has damaged {directory.world.name} or "
+            f"{directory.contacts.name}, delete both)"
+        )
 
 
 def _are_close(first: RecordArray, second: RecordArray) -> bool:

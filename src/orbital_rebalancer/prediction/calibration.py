@@ -5,6 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from orbital_rebalancer.base.checksums import verify_json_checksum
 from orbital_rebalancer.base.errors import InputError, UnusableFileError
 from orbital_rebalancer.datasets.capture import ImagingPlan
 from orbital_rebalancer.datasets.regions import TileRegions
@@ -71,9 +72,13 @@ class JobProfile(msgspec.Struct, frozen=True):
 def read_profile(directory: RunDirectory) -> JobProfile:
     """Return the profile that a run was planned with. Raise InputError if it has none."""
     try:
-        return msgspec.json.decode(directory.profile.read_bytes(), type=JobProfile)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"{directory.profile} is missing or damaged.") from error
+        verify_json_checksum(content := directory.profile.read_bytes())
+        return msgspec.json.decode(content, type=JobProfile)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InputError(
+            f"{directory.profile} is missing or damaged. Without the file, `resume` computes it "
+            "again."
+        ) from error
 
 
 def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibration:

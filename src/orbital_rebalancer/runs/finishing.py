@@ -22,7 +22,9 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.log_guard import read_stored_payloads
 from orbital_rebalancer.results.logged_facts import LoggedFacts
 from orbital_rebalancer.results.writer import write_results
+from orbital_rebalancer.runs.final_repair import repair_host_files
 from orbital_rebalancer.runs.ground_files import restore_ground_files
+from orbital_rebalancer.runs.host_directory import write_world
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.faults.final_faults import apply_final_faults
 from orbital_rebalancer.runtime.files.history_writer import open_idle_history, truncate_at_holes
@@ -64,6 +66,7 @@ def verify_stores(
     store_format = StoreFormat(job.dataset.spec.record_byte_count, job.has_tile_references)
     open_history = partial(open_idle_history, directory.history, host_index, satellites)
     apply_final_faults(job, directory, satellites, end_s, open_history)
+    repair_host_files(job, directory, satellites, open_history)
     write_inventory(directory, host_index, satellites, job.initial_counts, store_format, last_plan)
 
 
@@ -90,6 +93,7 @@ def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict
     log.copy_from_etcd()
     _write_host_inventory(job, log)
     _log_inventories(job, log)
+    write_world(directory, job)  # The results read it, and it has no checksum.
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

@@ -9,12 +9,21 @@ from pathlib import Path
 
 import msgspec
 
+from orbital_rebalancer.base.checksums import add_json_checksum
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.identity import HostOptions, RunIdentity, write_identity
 from orbital_rebalancer.jobs.job_setup import PreparedJob
-from orbital_rebalancer.jobs.outputs import IDENTITY_FILE, require_writable_directory, write_json
+from orbital_rebalancer.jobs.outputs import (
+    IDENTITY_FILE,
+    format_json,
+    parse_json,
+    require_writable_directory,
+    write_json,
+)
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME
@@ -72,9 +81,17 @@ def store_settings(directory: RunDirectory, identity: RunIdentity, prepared: Pre
     write_identity(directory, identity)
     publish_file(directory.scenario, [format_scenario(prepared.job.scenario).encode()])
     if not directory.profile.exists():
-        write_json(directory.profile, prepared.inputs.profile)
-    publish_file(directory.world, [encode(prepared.job.build_world_record())])
+        write_profile(directory, prepared.inputs.profile)
+    write_world(directory, prepared.job)
     sync_path(directory.root)
+
+
+def write_world(directory: RunDirectory, job: Job) -> None:
+    publish_file(directory.world, [encode(job.build_world_record())])
+
+
+def write_profile(directory: RunDirectory, profile: JobProfile) -> None:
+    write_json(directory.profile, add_json_checksum(parse_json(format_json(profile).encode())))
 
 
 def remove_summary(directory: RunDirectory) -> None:

@@ -28,7 +28,6 @@ from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.hosts.cluster import bind_host
 from orbital_rebalancer.runtime.hosts.control import Progress
 from orbital_rebalancer.runtime.hosts.host import must_conserve_memory
-from orbital_rebalancer.runtime.in_process.unsynced_files import sync_marked_files
 from orbital_rebalancer.transport.credentials import read_secret
 
 __all__ = ["HostOptions", "Progress", "ProgressCallback", "launch_host", "run_scenario"]
@@ -131,8 +130,6 @@ def open_start(
         stack.enter_context(lock_directory(directory))
         if not has_started:  # Another command may have used the directory before the lock.
             require_empty_directory(directory.root)
-        if options.engine == "in-process":
-            sync_marked_files(directory)
         stack.enter_context(store_job(prepared, directory))
         log = StoppedLog(job.scenario, deployment, directory, satellites)
         identity = read_identity(directory) if has_started else prepared.identity

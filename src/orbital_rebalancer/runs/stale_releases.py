@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, Ranges
+from orbital_rebalancer.base.checksums import ChecksumError, strip_checksum
 from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.tiles.inventory import start_verification
@@ -84,8 +85,8 @@ def _read_intact_tiles(log: StoppedLog, satellite: int, default: Ranges) -> Rang
     """Return what the last scheduled disk fault left intact, or default without such a record."""
     path = log.directory.get_intact_tiles_path(satellite)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Ranges)
-    except (FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode(strip_checksum(path.read_bytes()), type=Ranges)
+    except (FileNotFoundError, ChecksumError, msgspec.DecodeError):
         return default
 
 

@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 
-import msgspec
 import pytest
 from support.commands import wait_until
 from support.etcd import SECRET
@@ -17,10 +16,10 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
-from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint
 from orbital_rebalancer.protocol.state.retention import RELEASED_EPOCH, list_intervals
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.faults.disk_injector import read_fault_checkpoint
 
 SETTINGS = {
     "ground.archive": "false",
@@ -197,9 +196,7 @@ def test_owner_is_verified_before_it_recovers_from_a_disk_fault(
     wait_until(lambda: len(read_records(directory, Commit)) == commit.epoch)
     stop_processes(launcher.find_satellites(holders))  # The kill precedes their deletions.
     gate_path.unlink()
-    checkpoint_path = RunDirectory(directory).fault_checkpoint
-    decoder = msgspec.msgpack.Decoder(FaultCheckpoint)
-    wait_until(lambda: decoder.decode(checkpoint_path.read_bytes()).dead)
+    wait_until(lambda: read_fault_checkpoint(RunDirectory(directory)).dead)
     launcher.stop(signal.SIGKILL)
     if not has_record:  # Earlier releases did not write it.
         RunDirectory(directory).get_intact_tiles_path(owner).unlink()

@@ -20,7 +20,6 @@ from support.processes import wait_for_process_exits
 import orbital_rebalancer
 from orbital_rebalancer.base.engines import ENGINES
 from orbital_rebalancer.runs.run import choose_engine
-from orbital_rebalancer.runtime.in_process.unsynced_files import MARKER_NAME
 from orbital_rebalancer.scenario.faults import FAULT_KINDS
 
 NO_ARCHIVE = {"ground.archive": "false"}
@@ -181,12 +180,10 @@ def test_stopped_run_resumes_to_the_same_result(
     launcher = start_engine("in-process", is_gated=True)
     stop_run(launcher, signal_number)
     directory = launcher.directory
-    assert (directory / MARKER_NAME).exists() == (signal_number == signal.SIGKILL)
     assert run_json_command("status", directory)["state"] == "stopped"
     summary = start_launcher(directory, "resume", directory).wait()
     assert (summary["engine"], summary["term_count"]) == ("in-process", 2)
     assert get_outcome(summary) == get_outcome(reference)
-    assert not (directory / MARKER_NAME).exists()
 
 
 def read_summary(launcher):
@@ -214,15 +211,6 @@ def test_killed_engine_resumes_to_the_same_commits(start_launcher, tmp_path, cas
     summary, expected = read_summary(start_launcher(directory, *arguments)), read_summary(reference)
     assert summary["fault_count"] == expected["fault_count"] >= max(len(fault_rows), 1)
     assert list_commits(summary) == list_commits(expected)
-
-
-def test_unsynced_run_of_another_boot_is_refused(start_engine):
-    launcher = start_engine("in-process", is_gated=True)
-    stop_run(launcher, signal.SIGKILL)
-    (launcher.directory / MARKER_NAME).write_text("another boot")
-    for options in ([], ["--finish"]):
-        process = run_command("resume", launcher.directory, *options, exit_status=2)
-        assert "the machine has restarted" in process.stderr
 
 
 def test_blocked_step_stops_the_run(start_engine):

@@ -192,10 +192,10 @@ def test_the_checker_reports_a_stored_capture_that_is_missed_or_skipped(monkeypa
 
 def test_the_capture_log_survives_a_restart_and_ignores_a_corrupt_file(tmp_path):
     path, outcomes = tmp_path / "cameras" / "0", CaptureOutcomes([(3, 7)], [(7, 9)])
-    assert CaptureLogFile(path, is_durable=True).write_outcomes(outcomes)
-    assert CaptureLogFile(path, is_durable=True).outcomes == outcomes
+    assert CaptureLogFile(path).write_outcomes(outcomes)
+    assert CaptureLogFile(path).outcomes == outcomes
     path.write_bytes(path.read_bytes()[:-1] + b"\x0a")
-    assert CaptureLogFile(path, is_durable=True).outcomes == CaptureOutcomes([], [])
+    assert CaptureLogFile(path).outcomes == CaptureOutcomes([], [])
 
 
 def test_a_report_with_too_many_ranges_covers_only_the_first_captures():

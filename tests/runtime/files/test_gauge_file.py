@@ -76,6 +76,17 @@ def test_account_copy_is_durable_with_its_gauge(tmp_path, read_durable_gauge):
     assert (tmp_path / GAUGE_FILE_NAME).stat().st_size == 4 * 512  # no slot crosses a sector
 
 
+@pytest.mark.parametrize("versions", [(), (0,), (7,), (0, 1), (70_000, 70_003)])
+def test_state_versions_survive_debits_and_restarts(tmp_path, versions):
+    gauge_file, gauge = GaugeFile(tmp_path, 3, 1), Gauge(10.0, 59.0)
+    gauge_file.write_gauge(gauge)
+    gauge_file.write_state_versions(versions)
+    restarted = GaugeFile(tmp_path, 3, 2)
+    assert (restarted.read_gauge(), restarted.state_versions) == (gauge, versions)
+    restarted.write_gauge(Gauge(11.0, 58.0))
+    assert GaugeFile(tmp_path, 3, 3).state_versions == versions
+
+
 def test_gauge_survives_a_start_that_only_repeats_an_open_debit(tmp_path):
     """A restarted satellite records the debit of an open transfer again, and saves nothing."""
     directory, slot = (

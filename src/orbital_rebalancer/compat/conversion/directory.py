@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.base.processes.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
@@ -21,6 +22,7 @@ from orbital_rebalancer.compat.conversion.unstarted_host import (
     convert_unstarted_host,
     is_unstarted_host,
 )
+from orbital_rebalancer.compat.conversion.unsynced_run import sync_marked_files
 from orbital_rebalancer.jobs.identity import HostOptions, read_identity, write_identity
 from orbital_rebalancer.jobs.snapshot.manifest import (
     FIRST_FORMAT_VERSION,
@@ -28,10 +30,16 @@ from orbital_rebalancer.jobs.snapshot.manifest import (
     read_manifest,
 )
 from orbital_rebalancer.jobs.stored_inputs import require_same_settings
+from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.host_directory import has_run, lock_directory, open_deployment
+from orbital_rebalancer.runs.host_directory import (
+    has_run,
+    lock_directory,
+    open_deployment,
+    write_profile,
+)
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -63,6 +71,10 @@ def convert_run(
         else:
             with suppress(DamagedSnapshotError):  # open_inputs restores it, and then compares.
                 require_same_settings(scenario, directory, read_manifest(directory))
+        sync_marked_files(directory)
+        convert_gauges(directory)
+        with suppress(InputError):  # load_profile handles an absent or damaged one.
+            write_profile(directory, read_profile(directory))
         write_identity(directory, replace(read_identity(directory), format_version=FORMAT_VERSION))
         sync_path(directory.root)
 
@@ -79,7 +91,6 @@ def _convert_to_format_8(
             _add_light_times(directory)
             restore_fault_checkpoint(directory, options.host_index)
             convert_client_states(directory)
-            convert_gauges(directory)
             convert_etcd_keys(log)
 
 

@@ -3,16 +3,17 @@
 from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.identity import HostOptions
 from orbital_rebalancer.jobs.outputs import read_json
-from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.fault_history import read_disk_damage, read_injected_faults
 from orbital_rebalancer.results.log_guard import read_stored_payloads
+from orbital_rebalancer.runtime.faults.disk_injector import read_fault_checkpoint
+from orbital_rebalancer.runtime.faults.state_files import write_durably
 from orbital_rebalancer.runtime.hosts.topology import ClusterTopology
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 
@@ -51,11 +52,14 @@ def restore_fault_checkpoint(directory: RunDirectory, host_index: int) -> None:
         return directory.get_satellite_directory(node).exists()
 
     path = directory.fault_checkpoint
+    try:
+        read_fault_checkpoint(directory)
+    except InputError:  # Format version 3 did not sync it.
+        path.unlink()
     if not path.exists() and (faults := _find_pending_faults(directory, host_index, has_store)):
         start_s = min(fault.time_s for fault in faults.values())
         directory.injector.mkdir(exist_ok=True)
-        publish_file(path, [encode(FaultCheckpoint(start_s, faults))])
-        sync_path(directory.injector)
+        write_durably(path, FaultCheckpoint(start_s, faults))
         sync_path(directory.root)
 
 

@@ -50,7 +50,7 @@ def get_input_path(path: str | os.PathLike[str]) -> Path:
 
     In a run, that is the stored copy. Only a library that opens files in native code needs this.
     """
-    return Path(_served_code[-1].redirect_path(path) if _served_code else path)
+    return Path(_served_code[-1].redirect_to_intact_path(path) if _served_code else path)
 
 
 @contextmanager
@@ -84,20 +84,25 @@ def _replace_attribute(stack: ExitStack, owner: object, name: str, value: object
     setattr(owner, name, value)
 
 
-def _wrap_reader(code: StoredCode, function: Callable[..., Any]) -> Callable[..., Any]:
+def _wrap_reader(
+    code: StoredCode, function: Callable[..., Any], reads_content: bool = False
+) -> Callable[..., Any]:
     """Wrap a function that only reads the path in its first argument."""
+    redirect_path = code.redirect_to_intact_path if reads_content else code.redirect_path
 
     @wraps(function, updated=())
     def call_function(*arguments: Any, **options: Any) -> Any:
         if arguments and options.get("dir_fd") is None:
-            arguments = (code.redirect_path(arguments[0]), *arguments[1:])
+            arguments = (redirect_path(arguments[0]), *arguments[1:])
         return function(*arguments, **options)
 
     return call_function
 
 
-def _redirect_reader(stack: ExitStack, code: StoredCode, owner: object, name: str) -> None:
-    _replace_attribute(stack, owner, name, _wrap_reader(code, getattr(owner, name)))
+def _redirect_reader(
+    stack: ExitStack, code: StoredCode, owner: object, name: str, reads_content: bool = False
+) -> None:
+    _replace_attribute(stack, owner, name, _wrap_reader(code, getattr(owner, name), reads_content))
 
 
 def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
@@ -116,12 +121,12 @@ def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
     @wraps(open_original)
     def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
         if "r" in mode and "+" not in mode and options.get("opener") is None:
-            file = code.redirect_path(file)
+            file = code.redirect_to_intact_path(file)
         return open_original(file, mode, *arguments, **options)
 
     _replace_attribute(stack, PathFinder, "find_spec", classmethod(find_spec))
     _replace_attribute(stack, SourceFileLoader, "get_code", get_code)
-    _redirect_reader(stack, code, io, "open_code")  # for runpy
+    _redirect_reader(stack, code, io, "open_code", reads_content=True)  # for runpy
     for module in (builtins, io):
         _replace_attribute(stack, module, "open", open_file)
 
@@ -136,7 +141,7 @@ def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
         return scan_original(path) if link is path else StoredListing(scan_original(link), path)
 
     def get_data(loader: SourceFileLoader, path: str) -> bytes:  # for pkgutil.get_data
-        return get_original_data(loader, code.redirect_path(path))
+        return get_original_data(loader, code.redirect_to_intact_path(path))
 
     _replace_attribute(stack, os, "scandir", scan_directory)
     _replace_attribute(stack, SourceFileLoader, "get_data", get_data)
@@ -145,9 +150,9 @@ def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
     # os.lstat stays as it is, because redirect_path calls it through os.path.realpath.
     _redirect_reader(stack, code, os.path, "lexists")
     _hook_pathlib_glob(stack, code)
-    _redirect_reader(stack, code, numpy.lib._datasource, "open")
+    _redirect_reader(stack, code, numpy.lib._datasource, "open", reads_content=True)
     for name in filter(sys.modules.__contains__, _SAFETENSORS_MODULES):
-        _redirect_reader(stack, code, sys.modules[name], "safe_open")
+        _redirect_reader(stack, code, sys.modules[name], "safe_open", reads_content=True)
 
 
 def _hook_pathlib_glob(stack: ExitStack, code: StoredCode) -> None:

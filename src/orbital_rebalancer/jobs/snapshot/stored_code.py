@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.errors import InputError, translate_file_errors
+from orbital_rebalancer.base.errors import InputError, ResourceError, translate_file_errors
 from orbital_rebalancer.base.file_lock import acquire_lock
 from orbital_rebalancer.jobs.snapshot.manifest import (
     DeclaredEntry,
@@ -22,6 +22,7 @@ from orbital_rebalancer.jobs.snapshot.manifest import (
 from orbital_rebalancer.jobs.snapshot.originals import list_declared_files
 from orbital_rebalancer.jobs.snapshot.store import FileStore
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.processes.children import abort_process
 from orbital_rebalancer.scenario.paths import decode_path, encode_path
 
 
@@ -130,6 +131,22 @@ class StoredCode:
                 if link is not None:
                     return os.fsencode(link) if isinstance(path, bytes) else link
         return path
+
+    def redirect_to_intact_path(self, path: Any) -> Any:
+        """Like redirect_path, before a read. A damaged stored copy ends the job."""
+        link = self.redirect_path(path)
+        text = os.fsdecode(link) if isinstance(link, str | bytes | os.PathLike) else ""
+        if text.startswith(f"{self._link_directory}/") and os.path.islink(text):
+            name = os.path.basename(os.readlink(text))
+            if not self._store.is_intact(name):
+                stored_path = self._store.get_path(name)
+                abort_process(
+                    ResourceError(
+                        f"{stored_path}, the stored copy of {os.path.basename(text)}, is missing "
+                        "or damaged. `resume` restores it."
+                    )
+                )
+        return link
 
     def find_module_path(self, name: str) -> str | None:
         """Return the `__file__` of a stored module."""

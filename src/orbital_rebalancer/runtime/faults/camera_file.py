@@ -3,24 +3,16 @@
 A satellite stores its captures only at its next plan, so it must then learn which it has missed.
 """
 
-import msgspec
-
-from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.faults.state_files import read_state_file, write_durably
 from orbital_rebalancer.scenario.faults import Fault
 
 
 def read_camera_faults(directory: RunDirectory, satellite: int) -> list[Fault]:
-    try:
-        content = directory.get_camera_faults_path(satellite).read_bytes()
-    except FileNotFoundError:
-        return []
-    return msgspec.msgpack.decode(content, type=list[Fault])
+    return read_state_file(directory.get_camera_faults_path(satellite), list[Fault]) or []
 
 
 def add_camera_fault(directory: RunDirectory, satellite: int, fault: Fault) -> None:
     """Durably add fault, unless an earlier start has done so."""
     if fault not in (faults := read_camera_faults(directory, satellite)):
-        path = directory.get_camera_faults_path(satellite)
-        publish_file(path, [msgspec.msgpack.encode([*faults, fault])])
-        sync_path(path.parent)
+        write_durably(directory.get_camera_faults_path(satellite), [*faults, fault])

@@ -1,17 +1,17 @@
 """Applies the scheduled faults to the directories of a host's satellites."""
 
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.checksums import append_checksum
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.volatile_state import SavedState, VolatileState, read_saved_state
-from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import DiskDamaged, FaultApplied
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.faults.disk_faults import (
@@ -22,6 +22,7 @@ from orbital_rebalancer.runtime.faults.disk_faults import (
     remove_copy,
     replace_directory,
 )
+from orbital_rebalancer.runtime.faults.state_files import read_state_file, write_durably
 from orbital_rebalancer.runtime.faults.volatile_file import get_volatile_path, read_volatile_state
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.scenario.faults import (
@@ -37,15 +38,7 @@ FINAL_COPY_KEY = "final"
 
 
 def read_fault_checkpoint(directory: RunDirectory) -> FaultCheckpoint:
-    with suppress(FileNotFoundError, msgspec.DecodeError):  # format 3 did not sync it
-        return msgspec.msgpack.decode(directory.fault_checkpoint.read_bytes(), type=FaultCheckpoint)
-    return FaultCheckpoint()
-
-
-def write_durably(path: Path, value: FaultCheckpoint | VolatileState) -> None:
-    """What `resume` reads is durable, or a power loss would repeat or skip a disk fault."""
-    publish_file(path, [encode(value)])
-    sync_path(path.parent)
+    return read_state_file(directory.fault_checkpoint, FaultCheckpoint) or FaultCheckpoint()
 
 
 class DiskInjector:
@@ -167,5 +160,5 @@ class DiskInjector:
         """With this record, `resume` distinguishes a fault's losses from those during a stop."""
         if self._job.list_intact_tiles:
             path = self._directory.get_intact_tiles_path(satellite)
-            publish_file(path, [msgspec.json.encode(tiles)])
+            publish_file(path, [append_checksum(msgspec.json.encode(tiles))])
             sync_path(path.parent)

@@ -13,8 +13,8 @@ from orbital_rebalancer.runtime.faults.disk_injector import (
     FINAL_COPY_KEY,
     DiskInjector,
     read_fault_checkpoint,
-    write_durably,
 )
+from orbital_rebalancer.runtime.faults.state_files import write_durably
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, PROCESS_FAULT_KINDS
 

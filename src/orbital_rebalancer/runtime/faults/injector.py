@@ -6,6 +6,7 @@ from collections.abc import Container, Iterator
 from contextlib import contextmanager
 from typing import Protocol
 
+from orbital_rebalancer.base.checksums import append_checksum
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.protocol.messages import Tag
@@ -15,8 +16,8 @@ from orbital_rebalancer.runtime.faults.disk_injector import (
     FINAL_COPY_KEY,
     DiskInjector,
     read_fault_checkpoint,
-    write_durably,
 )
+from orbital_rebalancer.runtime.faults.state_files import write_durably
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.hosts.control import ArmedFaults, BeginEpoch
 from orbital_rebalancer.runtime.hosts.host import Host
@@ -132,7 +133,7 @@ class Injector:
 
     def _arm_faults(self, armed: ArmedFaults) -> None:
         with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
-            temporary_path.write_bytes(encode(armed))
+            temporary_path.write_bytes(append_checksum(encode(armed)))
 
     @_coalesce_child_signals()
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:

@@ -1,13 +1,10 @@
 """The files in which the injector keeps what a satellite holds only in memory."""
 
-import contextlib
 from pathlib import Path
 
-import msgspec
-
 from orbital_rebalancer.execution.volatile_state import VolatileState
-from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.faults.state_files import read_state_file
 
 
 def get_volatile_path(directory: RunDirectory, satellite: int) -> Path:
@@ -16,8 +13,4 @@ def get_volatile_path(directory: RunDirectory, satellite: int) -> Path:
 
 def read_volatile_state(directory: RunDirectory, satellite: int) -> VolatileState | None:
     """Return what the injector has kept of the satellite's memory, if anything."""
-    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        data = get_volatile_path(directory, satellite).read_bytes()
-        state: VolatileState = build_decoder(VolatileState).decode(data)
-        return state
-    return None
+    return read_state_file(get_volatile_path(directory, satellite), VolatileState)

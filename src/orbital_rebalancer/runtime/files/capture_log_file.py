@@ -15,9 +15,9 @@ DIGEST_BYTE_COUNT = 8
 class CaptureLogFile(CaptureLog):
     """An absent or corrupt file counts as empty. The next write adds the captures in the store."""
 
-    def __init__(self, path: Path, is_durable: bool) -> None:
+    def __init__(self, path: Path) -> None:
         super().__init__()
-        self._path, self._is_durable = path, is_durable
+        self._path = path
         with contextlib.suppress(OSError):
             content = path.read_bytes()
             digest, payload = content[:DIGEST_BYTE_COUNT], content[DIGEST_BYTE_COUNT:]
@@ -29,12 +29,11 @@ class CaptureLogFile(CaptureLog):
         try:
             is_new = not self._path.exists()
             directory.mkdir(exist_ok=True)
-            with replace_file(self._path, self._is_durable) as temporary_path:
+            with replace_file(self._path) as temporary_path:
                 temporary_path.write_bytes(xxh3_64_digest(payload) + payload)
-            if self._is_durable:
-                sync_path(directory)
-                if is_new:
-                    sync_path(directory.parent)
+            sync_path(directory)
+            if is_new:
+                sync_path(directory.parent)
         except OSError:
             return False
         return super().write_outcomes(outcomes)

@@ -16,6 +16,7 @@ from orbital_rebalancer.records.history import (
     BundleReceived,
     Deleted,
     DiskDamaged,
+    FaultApplied,
     HistoryEvent,
     HostStarted,
     HostStopped,
@@ -36,6 +37,8 @@ _UNBUFFERED_EVENTS = (
     Stepped,
 )
 """These precede a change of the disk, which outlives the process without any message."""
+_DURABLE_EVENTS = (Deleted, DiskDamaged, FaultApplied)
+"""These explain absent tiles. If a power loss cut them, the tiles would count as a real fault."""
 
 SYNC_INTERVAL_S = 0.25
 SCAN_BLOCK_BYTES = 2**16
@@ -95,14 +98,17 @@ class HistoryWriter:
 
     def record(self, event: HistoryEvent) -> None:
         """Queue event until the next message leaves."""
-        self._events.append(event)
         if isinstance(event, _UNBUFFERED_EVENTS):
-            self.flush()
+            self.write(event)
+        else:
+            self._events.append(event)
 
     def write(self, event: HistoryEvent) -> None:
         """Append event now."""
         self._events.append(event)
         self.flush()
+        if isinstance(event, _DURABLE_EVENTS):
+            os.fdatasync(self._descriptor)
 
     def flush(self) -> None:
         """Append the queued events. The leading newline ends a killed writer's partial line."""

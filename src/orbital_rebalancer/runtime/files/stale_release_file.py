@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.checksums import ChecksumError, append_checksum, strip_checksum
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 
@@ -25,8 +26,9 @@ class StaleReleaseFile:
 
     def read_tiles(self) -> dict[int, Ranges]:
         """A corrupt file counts as absent: each start verifies the stores again."""
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(self._path.read_bytes(), type=dict[int, Ranges])
+        with contextlib.suppress(FileNotFoundError, ChecksumError, msgspec.DecodeError):
+            content = strip_checksum(self._path.read_bytes())
+            return msgspec.json.decode(content, type=dict[int, Ranges])
         return {}
 
     def add_causes(self, epoch: int, tiles_by_cause: dict[str, Ranges]) -> None:
@@ -46,6 +48,7 @@ class StaleReleaseFile:
                 if (remainder := ranges if key > epoch else subtract_ranges(ranges, tiles))
             }
             with replace_file(self._path) as temporary_path:
-                temporary_path.write_bytes(msgspec.json.encode(others | {epoch: tiles}))
+                content = msgspec.json.encode(others | {epoch: tiles})
+                temporary_path.write_bytes(append_checksum(content))
             sync_path(self._path.parent)
         self._last_epoch, self._last_causes = epoch, set(tiles_by_cause)

@@ -166,6 +166,7 @@ class Launcher:
             self._supervisor.kill_children()
             if self._host.workers is not None:
                 self._host.workers.listener.close()
+            self._contacts.verify_rows(self._history.write)
             self._history.write(HostStopped())
             self._history.close()
             self._contacts.close()

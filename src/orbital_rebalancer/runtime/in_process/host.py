@@ -1,6 +1,7 @@
 """All nodes of a run in one thread, on the files of its run directory."""
 
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.execution.fault_gate import FaultGate
@@ -10,15 +11,21 @@ from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import EpochStarted, HistoryEvent
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runtime.faults.history_scanner import HistoryScanner
 from orbital_rebalancer.runtime.faults.injector import StoreInjector
 from orbital_rebalancer.runtime.faults.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.files.contact_file import ContactFile
+from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile, name_start_cause
 from orbital_rebalancer.runtime.hosts.control import BeginEpoch, Progress
 from orbital_rebalancer.runtime.hosts.host import Host
-from orbital_rebalancer.runtime.in_process.unsynced_files import UnsyncedDisk
+from orbital_rebalancer.runtime.in_process.deferred_syncs import (
+    BatchingDisk,
+    BatchingLog,
+    SyncBatch,
+)
 from orbital_rebalancer.runtime.processes.leader_replay import read_leader_payloads
 from orbital_rebalancer.runtime.processes.process_limits import count_open_files
 from orbital_rebalancer.runtime.processes.progress import build_progress
@@ -27,7 +34,8 @@ from orbital_rebalancer.runtime.replication.tensor_replication import (
     verify_log_version,
     write_tensor_files,
 )
-from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.training.client_round import ClientResult, SharedClient
 from orbital_rebalancer.training.step_batch import StepBatch
@@ -43,15 +51,22 @@ def _catch_divergence(compute_result: Callable[[], ClientResult]) -> ClientResul
 class _Satellite(SatelliteNode):
     """The Environment of a satellite that shares its process."""
 
-    DISK_TYPE = UnsyncedDisk
     SYNCS_GAUGE = False
 
     def __init__(self, loop: "InProcessHost", satellite: int, is_fresh: bool) -> None:
         self.send_frame, self.send_notification = loop.send_frame, loop.send_notification
         self.build_leader_config = lambda: loop.leader_config
+        self._batch, self._gauge_path = loop.sync_batch, loop.gauge_path
         super().__init__(loop.host, satellite, loop.history)
         self._start_machine(loop.contacts.read_row, is_fresh)
         self._disk.MAX_OPEN_FILE_COUNT = count_open_files(loop.job.world.satellite_count)
+
+    def _build_disk(self, directory: Path) -> DirectoryDisk:
+        return BatchingDisk(directory, self._report_disk_error, self._batch)
+
+    def write_gauge(self, gauge: Gauge, account_copy: AccountCopy | None) -> None:
+        super().write_gauge(gauge, account_copy)
+        self._batch.add_path(self._gauge_path)
 
     def arm_faults(self, gate: FaultGate) -> None:
         self._gate = gate
@@ -70,7 +85,9 @@ class InProcessHost(InProcessLoop):
 
     def __init__(self, host: Host, is_fresh: bool, on_progress: Callable[[Progress], None]) -> None:
         job, directory = host.job, host.directory
-        super().__init__(job, SqliteLog(directory.commit_log), job.build_leader_config(0))
+        self.sync_batch, self.gauge_path = SyncBatch(), directory.root / GAUGE_FILE_NAME
+        log = BatchingLog(directory.commit_log, host.history_path, self.sync_batch)
+        super().__init__(job, log, job.build_leader_config(0))
         self.host, self._on_progress = host, on_progress
         self.history = HistoryWriter(host.history_path)
         self.contacts = ContactFile(directory)
@@ -86,6 +103,9 @@ class InProcessHost(InProcessLoop):
         """The satellites that are running or paused."""
         for satellite in host.satellites:
             self.children[satellite] = _Satellite(self, satellite, is_fresh)
+        for path in self.gauge_path, directory.history, directory.root:
+            self.sync_batch.add_path(path)
+        self.sync_batch.sync_files()  # Each slot has this start's id before any debit is recorded.
         self.start_leader()
 
     def kill_child(self, endpoint: int) -> None:
@@ -97,6 +117,7 @@ class InProcessHost(InProcessLoop):
         self._train_pending()
         for satellite in sorted(self.children.keys() - self._executor.down_satellites):
             self.children[satellite].verify_store()
+        self.contacts.verify_rows(self.history.record)
         self.history.flush()
         self.log.close()
 
@@ -154,6 +175,7 @@ class InProcessHost(InProcessLoop):
         self, effect: effects.BeginAttempt | effects.AdvanceClock
     ) -> effects.AttemptConditions:
         self._train_pending()
+        self.sync_batch.sync_files()  # The injector's checkpoint must not precede them.
         job, tag, contacts = self.job, effect.tag, self.job.world.contacts
         contacts.get_overlapping(*effect.interval_s)
         first_contact = self.contacts.row_count

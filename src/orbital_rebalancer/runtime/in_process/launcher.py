@@ -24,7 +24,6 @@ from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.hosts.control import CHILD_MESSAGE_BYTES, Progress, StopRun
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.in_process.host import InProcessHost
-from orbital_rebalancer.runtime.in_process.unsynced_files import mark_unsynced, sync_marked_files
 from orbital_rebalancer.runtime.processes.activity import TICK_S, ObserverClock, allocate_counters
 from orbital_rebalancer.runtime.processes.children import Child, describe_lost_log, fork_children
 from orbital_rebalancer.runtime.processes.process_health import ProcessState, describe_exit
@@ -117,8 +116,6 @@ def run_in_process(
     timeout_s = host.job.scenario.cluster.stall_timeout_s
     process_key = os.getpid(), psutil.Process().create_time()
     with _collect_stop_signals() as signals, contextlib.ExitStack() as stack:
-        mark_unsynced(host.directory)
-        stack.callback(sync_marked_files, host.directory)
         history = stack.enter_context(contextlib.closing(HistoryWriter(host.history_path)))
         stack.callback(history.write, HostStopped())
         (child,) = fork_children([(partial(_run_nodes, host, is_fresh, step_counts), ())])

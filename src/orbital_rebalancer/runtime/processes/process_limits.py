@@ -9,9 +9,9 @@ from orbital_rebalancer.base.processes.system_limits import list_process_limits
 MAX_FORK_BATCH_SIZE = 2048
 """The launcher holds both ends of a satellite's control socket until its batch is forked."""
 IN_PROCESS_DESCRIPTORS_PER_SATELLITE = 2
-"""Its directory and its gauge. The open files of its UnsyncedDisk come on top."""
+"""Its directory and its gauge. The open files of its BatchingDisk come on top."""
 MIN_OPEN_FILE_COUNT, MAX_OPEN_FILE_COUNT = 2, 8
-"""Of an UnsyncedDisk. With fewer than about five, a satellite reopens files in every round."""
+"""Of a BatchingDisk. With fewer than about five, a satellite reopens files in every round."""
 DESCRIPTOR_RESERVE = 512
 PROCESS_RESERVE = 16
 """The coordinator, its planner, the launcher's tasks, and the threads of these."""

@@ -4,6 +4,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import cast
 
 import numpy as np
@@ -21,15 +22,16 @@ from orbital_rebalancer.records.history import (
     FileDamaged,
     UnscheduledFault,
 )
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runtime.faults.camera_file import read_camera_faults
 from orbital_rebalancer.runtime.faults.volatile_file import read_volatile_state
 from orbital_rebalancer.runtime.files.capture_log_file import CaptureLogFile
-from orbital_rebalancer.runtime.files.gauge_file import GaugeFile
+from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME, GaugeFile
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.storage.disk import DirectoryDisk
-from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES
+from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES, AccountCopy
 from orbital_rebalancer.storage.tile_store import TileStore
 
 _OPEN_GATE = FaultGate((), None, 0)
@@ -38,7 +40,6 @@ _OPEN_GATE = FaultGate((), None, 0)
 class SatelliteNode:
     """The storage of a SatelliteEnvironment. A subclass adds the rest, and calls _start_machine."""
 
-    DISK_TYPE = DirectoryDisk
     SYNCS_GAUGE = True
 
     def __init__(self, host: Host, satellite: int, history: HistoryWriter) -> None:
@@ -52,13 +53,17 @@ class SatelliteNode:
         host, job, satellite = self._host, self._host.job, self._satellite
         self._disk, self._store = self._recover_store(is_fresh)
         start_id = get_start_id(host.history_path)
-        self._gauge = GaugeFile(host.directory.root, satellite, start_id, self.SYNCS_GAUGE)
-        self.read_gauge, self.write_gauge = self._gauge.read_gauge, self._gauge.write_gauge
+        damage = FileDamaged(satellite, GAUGE_FILE_NAME, "its battery gauge is corrupt or absent")
+        record_damage = partial(self._history.write, damage)
+        self._gauge = GaugeFile(
+            host.directory.root, satellite, start_id, self.SYNCS_GAUGE, record_damage
+        )
+        self.read_gauge = self._gauge.read_gauge
         self._store.restore_account(self._gauge.read_account_copy())
         # The copy would undo a scheduled fault that replaces the journal by an older one.
         self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
         read_faults = partial(read_camera_faults, host.directory, satellite)
-        capture_log = CaptureLogFile(host.directory.cameras / str(satellite), self.SYNCS_GAUGE)
+        capture_log = CaptureLogFile(host.directory.cameras / str(satellite))
         config = replace(
             job.build_satellite_config(satellite, read_contact, read_faults, capture_log),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
@@ -67,10 +72,22 @@ class SatelliteNode:
         machine = build_satellite_machine(self._adapt_config(config), state.account)
         environment, count = cast(SatelliteEnvironment, self), host.topology.satellite_count
         self._executor = SatelliteExecutor(
-            machine, self._store, environment, count, job.has_faults, self._flush_buffers
+            machine,
+            self._store,
+            environment,
+            count,
+            job.has_faults,
+            self._flush_buffers,
+            self._gauge,
         )
         if must_load_role(job, state):
             self._executor.load_role(state.parts)
+
+    def write_gauge(self, gauge: Gauge, account_copy: AccountCopy | None) -> None:
+        self._gauge.write_gauge(gauge, account_copy)
+
+    def _build_disk(self, directory: Path) -> DirectoryDisk:
+        return DirectoryDisk(directory, self._report_disk_error)
 
     def _flush_buffers(self) -> None:
         """Write the queued events and frames, if the engine does not do that after each step."""
@@ -83,7 +100,7 @@ class SatelliteNode:
         directory = self._host.directory.get_satellite_directory(satellite)
         if not directory.exists():
             self._history.write(DiskDamaged(satellite, "replaced"))
-        disk = self.DISK_TYPE(directory, self._report_disk_error)
+        disk = self._build_disk(directory)
         store = job.build_tile_store(disk, satellite, self.record_event, reports_damage=True)
         try:
             store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from orbital_rebalancer.base.checksums import strip_checksum
 from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.protocol.messages import (
     SATELLITE_PROCESS_DECODER,
@@ -173,7 +174,7 @@ class SatelliteProcess(SatelliteNode):
     def _load_faults(self) -> None:
         """Read the faults that the launcher has armed for its latest attempt."""
         host = self._host
-        armed = _FAULT_DECODER.decode(host.armed_faults_path.read_bytes())
+        armed = _FAULT_DECODER.decode(strip_checksum(host.armed_faults_path.read_bytes()))
         if armed.tag != self._armed_tag:  # A gate remembers the streams that it has cut.
             self._gate = host.job.build_gate(armed.faults, self._satellite, self._read_contact)
             self._armed_tag = armed.tag

@@ -4,11 +4,12 @@ One of several hosts records entries that it has read. The only host of a run re
 before it appends it, so any later entry was appended by another copy of its directory.
 """
 
-import contextlib
 import os
 import struct
+import sys
 from typing import NamedTuple
 
+from orbital_rebalancer.base.checksums import ChecksumError, append_checksum, strip_checksum
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 
@@ -27,7 +28,7 @@ def write_position(directory: RunDirectory, entry: SeenEntry) -> None:
     is_new = not directory.position.exists()
     descriptor = os.open(directory.position, os.O_WRONLY | os.O_CREAT, 0o644)
     try:
-        os.pwrite(descriptor, _RECORD.pack(*entry), 0)
+        os.pwrite(descriptor, append_checksum(_RECORD.pack(*entry)), 0)
         os.fdatasync(descriptor)
     finally:
         os.close(descriptor)
@@ -36,7 +37,12 @@ def write_position(directory: RunDirectory, entry: SeenEntry) -> None:
 
 
 def read_position(directory: RunDirectory) -> SeenEntry:
-    """Return SeenEntry() if there is no complete record."""
-    with contextlib.suppress(FileNotFoundError, struct.error):
-        return SeenEntry(*_RECORD.unpack(directory.position.read_bytes()))
+    """Return SeenEntry() if there is no intact record."""
+    try:
+        if content := directory.position.read_bytes():
+            return SeenEntry(*_RECORD.unpack(strip_checksum(content)))
+    except FileNotFoundError:
+        pass
+    except (ChecksumError, struct.error):
+        print(f"Notice: {directory.position} is damaged, and is ignored.", file=sys.stderr)
     return SeenEntry()

@@ -1,4 +1,4 @@
-"""Pixels that a disk damages after a start has verified them enter no tile, accuracy or hash."""
+"""Inputs that a disk damages after a start has verified them enter no tile, accuracy or hash."""
 
 import dataclasses
 import os
@@ -12,6 +12,7 @@ from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.regions import cluster_images
 from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.jobs.snapshot import encoding
+from orbital_rebalancer.jobs.snapshot.code_server import get_input_path, serve_stored_code
 from orbital_rebalancer.jobs.snapshot.store import FileStore
 from orbital_rebalancer.jobs.snapshot_writer import draft_snapshot
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -96,3 +97,17 @@ def test_reordered_images_that_exceed_the_memory_are_verified(inputs, monkeypatc
     dataset.training_images.base[0] ^= 1  # The file has no name.
     with pytest.raises(ResourceError, match="temporary file"):
         dataset.verify_pixels()
+
+
+@pytest.mark.parametrize("read_file", [lambda path: path.read_bytes(), np.loadtxt, get_input_path])
+def test_a_damaged_copy_of_a_listed_file_is_not_read(tmp_path, read_file):
+    (path := tmp_path / "rates.txt").write_text("0.125")
+    scenario = load_scenario(None, SETTINGS | {"input_files": [str(path)]})
+    directory = RunDirectory(tmp_path / "run")
+    draft = draft_snapshot(load_inputs(scenario), directory.root)
+    draft.write_snapshot(directory)
+    with serve_stored_code(draft.manifest.code, FileStore(directory.inputs)):
+        read_file(path)
+        damage_files(directory.inputs, np.frombuffer(b"0.125", np.uint8))
+        with pytest.raises(ResourceError, match=r"rates\.txt, is missing or damaged"):
+            read_file(path)
