@@ -28,6 +28,9 @@ segments that may come near an image. The slots are spread over worker processes
 - Drawn captures keep their even knots, because they are even.
 
 ## Cost
+Placing 5,000 rows on four busy cores took 3.0 s instead of 4.0 s with 16 satellites and a year of captures, and 26 s instead of 48 s with
+400 satellites and a day of them (one run each). The time now grows with the number of occupied slots, which was at most 300.
+
 At most 390 knots instead of 49 in `profile.json`. In a fleet whose periods differ, a few images go to another satellite than before.
 With six OneWeb satellites and 100 images, two tile counts changed by one. A stored run keeps its placement and plan.
 

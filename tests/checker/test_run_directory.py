@@ -222,7 +222,7 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
         directory,
         1,
         range(8, 16),
-        genesis.initial_counts,
+        genesis,
         StoreFormat(genesis.record_byte_count, True),
         last_plan,
     )

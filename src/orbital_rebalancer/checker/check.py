@@ -176,9 +176,9 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         start = local_files[0].start
         satellites = satellites[start.first_satellite : start.stop_satellite]
     run = RecordedRun(scenario, world, contacts, log, ownership, history, spool)
-    counts, store_format = log.genesis.initial_counts, _get_store_format(log.genesis)
+    store_format = _get_store_format(log.genesis)
     with start_verification(
-        directory, satellites, counts, store_format, ownership.owned
+        directory, satellites, log.genesis, store_format, ownership.owned
     ) as await_inventory:
         worker_count = history.event_count // EVENTS_PER_WORKER
         replay = Replay(run, worker_count, findings)

@@ -71,7 +71,7 @@ class FedBuffCheck:
         self._capture_counts = np.zeros(log.satellite_count, np.int64)
         if world.captures:
             self._capture_counts = world.captures.schedule.label_counts.sum(axis=1)
-        self._covered_counts = np.zeros_like(self._capture_counts)
+        self._covered_counts = log.genesis.initial_counts.sum(axis=1) * bool(world.captures)
         """By satellite, the captures that the replayed commits cover."""
         self._trainings: dict[Key, _Training] = {}
         self._uplinks: dict[int, tuple[int, int]] = {}

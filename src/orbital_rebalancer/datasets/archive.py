@@ -53,9 +53,8 @@ class TileArchive:
         label_counts: IntArray,
         scenario: Scenario,
         world: World,
-        is_captured: bool = False,
     ) -> None:
-        """If is_captured, label_counts only lays out the ids, and no tile is an initial one."""
+        """With dataset.captures, label_counts only lays out the ids."""
         self.spec = dataset.spec
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
         self.class_offsets = compute_class_offsets(self.label_counts)
@@ -63,7 +62,9 @@ class TileArchive:
         self._verify_images = build_row_verifier(self._images)
         self._tile_images = dataset.tile_images
         self._salt = compute_splitmix64(scenario.seed)
-        self.initial_counts = self.label_counts * (not is_captured)
+        self.initial_counts = (
+            dataset.captures.initial_counts if dataset.captures else self.label_counts
+        )
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
         self._block_offsets = np.concatenate([[0], self.label_counts.T.cumsum()])
         planes = np.zeros(len(label_counts), np.int64)

@@ -60,6 +60,12 @@ def place_tiles(scenario: Scenario, dataset: Dataset, world: World) -> tuple[Dat
             "data.capture_duration_s or capture_time_s is set. Choose another policy."
         )
     captures = CaptureSchedule(counts, times_s)
+    if (is_on_board := times_s == 0).any() and not is_format_8_reading():
+        cells = np.arange(counts.size).repeat(counts.T.ravel())[is_on_board]
+        onboard_counts = np.bincount(cells, minlength=counts.size).reshape(counts.T.shape).T.copy()
+        origin = f"{scenario.data.manifest or scenario.data.source}, on board at the start"
+        require_storable_counts(onboard_counts, origin, scenario.data, world, is_captured=False)
+        captures = CaptureSchedule(counts, times_s, onboard_counts)
     return dataclasses.replace(dataset, captures=captures), hide_labels(counts)
 
 

@@ -79,8 +79,7 @@ class Job:
 
     @cached_property
     def archive(self) -> TileArchive:
-        is_captured = self.dataset.captures is not None
-        return TileArchive(self.dataset, self._id_counts, self.scenario, self.world, is_captured)
+        return TileArchive(self.dataset, self._id_counts, self.scenario, self.world)
 
     @property
     def _id_counts(self) -> IntArray:
@@ -88,7 +87,16 @@ class Job:
 
     @cached_property
     def initial_ranges(self) -> list[Ranges]:
-        return compute_initial_ranges(self.initial_counts)
+        if self.dataset.captures is None:
+            return compute_initial_ranges(self.initial_counts)
+        ranges: list[Ranges] = [[] for _ in self.initial_counts]
+        for satellite, first, stop in self._onboard_ranges:
+            ranges[satellite].append((first, stop))
+        return ranges
+
+    @cached_property
+    def _onboard_ranges(self) -> tuple[tuple[int, int, int], ...]:
+        return self.dataset.captures.list_initial_ranges() if self.dataset.captures else ()
 
     @cached_property
     def class_offsets(self) -> list[int]:
@@ -282,6 +290,7 @@ class Job:
             has_archive=self.scenario.ground.archive,
             run_id=self.run_id,
             class_offsets=tuple(self.class_offsets) if self.dataset.captures else UNSET,
+            initial_ranges=self._onboard_ranges or UNSET,
             limits=get_stopping_limits(self.scenario.training),
         )
         validation = self.dataset.validation

@@ -67,7 +67,7 @@ def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
         scenario=scenario,
         world=inputs.world,
         dataset=dataset,
-        initial_counts=planner.initial_counts * (dataset.captures is None),
+        initial_counts=(dataset.captures or planner).initial_counts,
         trainer=trainer,
         planner=_add_ground_site(planner) if scenario.ground.tiles_per_s else planner,
         faults=inputs.faults,

@@ -1,7 +1,8 @@
 """Tiles that satellites capture during a job. See journal/capture.md.
 
-Such a job has no initial tile. Each scheduled capture has a tile id, which has no owner until its
-satellite stores the image. A satellite's captures are numbered from 0 in the order of their times.
+Each scheduled capture has a tile id, which has no owner until its satellite stores the image.
+A satellite's images are numbered from 0 in the order of their times. Those that are on board at the
+start have the first numbers. They are initial tiles, which the Genesis covers, and no captures.
 """
 
 from collections.abc import Iterable
@@ -25,6 +26,21 @@ class CaptureSchedule(msgspec.Struct, frozen=True):
     label_counts: IntArray
     times_s: FloatArray
     """By tile id. They ascend within one satellite's tiles of one class."""
+    onboard_counts: IntArray | msgspec.UnsetType = msgspec.UNSET
+    """[satellite, class]: the initial tiles among label_counts. Format 8 captured them."""
+
+    @property
+    def initial_counts(self) -> IntArray:
+        counts = self.onboard_counts
+        return np.zeros_like(self.label_counts) if counts is msgspec.UNSET else counts
+
+    def list_initial_ranges(self) -> tuple[tuple[int, int, int], ...]:
+        """Return (satellite, first, stop) of the initial tiles, by satellite and class."""
+        counts, initial_counts = self.label_counts, self.initial_counts
+        firsts = counts.T.cumsum().reshape(counts.T.shape).T - counts
+        cells = initial_counts.nonzero()
+        columns = cells[0], firsts[cells], firsts[cells] + initial_counts[cells]
+        return tuple(zip(*(column.tolist() for column in columns), strict=True))
 
 
 class CaptureRecord(msgspec.Struct, frozen=True):

@@ -73,7 +73,9 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     limits: StoppingLimits | None = None
     """They hold until another entry has limits. None before format version 8."""
     class_offsets: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
-    """If the tiles are captured, each class's first id and the id count. initial_counts is zero."""
+    """If the tiles are captured, each class's first id and the id count."""
+    initial_ranges: tuple[tuple[int, int, int], ...] | msgspec.UnsetType = msgspec.UNSET
+    """With class_offsets, (satellite, first, stop) of the tiles that initial_counts counts."""
 
 
 class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):

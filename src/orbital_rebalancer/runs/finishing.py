@@ -67,7 +67,9 @@ def verify_stores(
     open_history = partial(open_idle_history, directory.history, host_index, satellites)
     apply_final_faults(job, directory, satellites, end_s, open_history)
     repair_host_files(job, directory, satellites, open_history)
-    write_inventory(directory, host_index, satellites, job.initial_counts, store_format, last_plan)
+    write_inventory(
+        directory, host_index, satellites, job.role_config.genesis, store_format, last_plan
+    )
 
 
 @enter_stage("Verifying the stored tiles")

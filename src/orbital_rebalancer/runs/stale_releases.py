@@ -123,7 +123,7 @@ def _list_copied_tiles(log: StoppedLog, replay: ReleaseReplay) -> dict[int, Rang
 def _list_absent_tiles(job: Job, log: StoppedLog, expected: dict[int, Ranges]) -> Ranges:
     selections = [TileSet(expected.get(owner, [])) for owner in range(len(job.initial_counts))]
     with start_verification(
-        log.directory, log.satellites, job.initial_counts, _get_store_format(job), selections
+        log.directory, log.satellites, job.role_config.genesis, _get_store_format(job), selections
     ) as await_inventory:
         stores = await_inventory().stores
     return merge_ranges(

@@ -188,7 +188,7 @@ def build_custom_job(overrides: dict[str, Any]) -> Job:
     scenario = load_scenario(overrides=_COMMON | overrides)
     world = build_world(scenario)
     dataset, counts = place_tiles(scenario, load_dataset(scenario), world)
-    counts = counts * (dataset.captures is None)
+    counts = dataset.captures.initial_counts if dataset.captures else counts
     trainer = build_trainer(scenario, dataset.spec)
     planner = build_planner(scenario, world, dataset, counts, trainer)
     job_id = f"simulation-{scenario.seed}"

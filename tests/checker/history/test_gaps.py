@@ -71,7 +71,7 @@ def test_damage_that_a_missing_sync_could_explain_is_unverified(run):
 
 
 def test_lost_tail_may_hide_that_the_journal_was_longer(run):
-    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    initial_ranges = list_initial_ranges(run.records[0])[FIRST_REMOTE_SATELLITE]
     lose_power(run, initial_ranges, 0, False)
     del run.files[1][find_epoch_start(run.files[1], 1) + 1 :]
     result = run.check()
@@ -82,7 +82,7 @@ def test_lost_tail_may_hide_that_the_journal_was_longer(run):
 def test_loss_of_unrecorded_tiles_is_a_violation_if_the_journal_covers_their_epoch(
     run, is_journal_complete
 ):
-    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    initial_ranges = list_initial_ranges(run.records[0])[FIRST_REMOTE_SATELLITE]
     receipts = (event for event in run.files[0] if type(event) is ReceiptIssued)
     epoch = min(event.epoch for event in receipts if event.satellite == FIRST_REMOTE_SATELLITE)
     lose_power(run, initial_ranges, 500, False, {}, epoch + is_journal_complete)
@@ -149,7 +149,7 @@ def test_repeat_whose_rewind_event_may_be_lost_is_unverified(run):
 
 @pytest.mark.parametrize("has_initial_tiles", [True, False])
 def test_file_that_ends_before_epoch_1_needs_only_the_initial_tiles(run, has_initial_tiles):
-    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    initial_ranges = list_initial_ranges(run.records[0])[FIRST_REMOTE_SATELLITE]
     lose_power(run, initial_ranges, 0, False)
     run.files[1][1:] = [Recovered(FIRST_REMOTE_SATELLITE, initial_ranges * has_initial_tiles, 0)]
     result = run.check()

@@ -31,7 +31,12 @@ def test_class_sums_are_verified_if_a_former_owner_has_released_only_some_copies
     for index, satellites in enumerate((range(3), range(3, 6))):
         byte_count = job.dataset.spec.record_byte_count
         write_inventory(
-            directory, index, satellites, job.initial_counts, StoreFormat(byte_count, True), None
+            directory,
+            index,
+            satellites,
+            job.role_config.genesis,
+            StoreFormat(byte_count, True),
+            None,
         )
     files, findings = [SimpleNamespace(start=cluster.events[0])], Findings()
     history = SimpleNamespace(host_indices=[0], hosts={0: files})

@@ -54,6 +54,7 @@ def test_host_without_a_secret_sends_no_token_to_a_listener_without_a_certificat
         async def read_first_bytes():
             loop = asyncio.get_running_loop()
             connection = Connection(loop, *route, lambda *_: None, lambda _: None)
+            connection.send_frame(b"request")
             listener.setblocking(False)
             accepted, _ = await loop.sock_accept(listener)
             with accepted, contextlib.closing(connection):

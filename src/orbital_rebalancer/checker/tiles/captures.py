@@ -117,22 +117,28 @@ class CaptureCheck:
         self._record, self._tree, counts = record, tree, record.schedule.label_counts
         self._stops = counts.T.cumsum().reshape(counts.T.shape).T
         self._firsts, self._final_epoch = self._stops - counts, log.head.base_epoch
+        self._initial_counts = log.genesis.initial_counts
         self._reports: dict[int, list[tuple[Commit, CaptureReport]]] = defaultdict(list)
         for commit in filter(None, (epoch.commit for epoch in log.epochs)):
             for report in commit.captures or ():
                 self._reports[report.satellite].append((commit, report))
 
     def _list_scheduled_tiles(self, satellite: int) -> Ranges:
-        bounds = self._firsts[satellite].tolist(), self._stops[satellite].tolist()
-        return list(zip(*bounds, strict=True))
+        """Return the satellite's captures, without its initial tiles."""
+        firsts = self._firsts[satellite] + self._initial_counts[satellite]
+        return list(zip(firsts.tolist(), self._stops[satellite].tolist(), strict=True))
+
+    def _count_initial_tiles(self, satellite: int) -> int:
+        """They have the satellite's first numbers."""
+        return int(self._initial_counts[satellite].sum())
 
     def build_stored_captures(self, satellite: int) -> StoredCaptures:
         return StoredCaptures(self._list_scheduled_tiles(satellite))
 
     def _sort_tiles(self, satellite: int) -> IntArray:
         """Return the satellite's scheduled tile ids by their numbers."""
-        scheduled = self._list_scheduled_tiles(satellite)
-        tile_ids = np.concatenate([np.arange(*bounds) for bounds in scheduled])
+        ranges = map(np.arange, self._firsts[satellite], self._stops[satellite])
+        tile_ids = np.concatenate(list(ranges))
         return np.asarray(tile_ids[self._record.schedule.times_s[tile_ids].argsort(kind="stable")])
 
     def count_uncovered_tiles(self, satellite: int, ranges: Ranges, epoch: int) -> int:
@@ -142,7 +148,8 @@ class CaptureCheck:
             for commit, report in reversed(self._reports[satellite])
             if self._tree.is_ancestor(commit.epoch, self._tree.parents[epoch])
         )
-        return int(_find_contained(ranges, self._sort_tiles(satellite)[next(numbers, 0) :]).sum())
+        first_number = next(numbers, self._count_initial_tiles(satellite))
+        return int(_find_contained(ranges, self._sort_tiles(satellite)[first_number:]).sum())
 
     def find_future_tiles(self, ranges: Ranges, time_s: float) -> Ranges:
         """Return those of ranges that have a tile whose capture follows time_s."""
@@ -186,7 +193,7 @@ class CaptureCheck:
                 for other, report in earlier
                 if self._tree.is_ancestor(other.epoch, commit.epoch)
             )
-            yield next(numbers, 0)
+            yield next(numbers, self._count_initial_tiles(satellite))
 
     def _find_skippable(
         self, satellite: int, times_s: FloatArray, epoch: int, skip_epochs: Iterable[int]
@@ -280,9 +287,11 @@ def count_captures(log: LogReplay) -> dict[str, int]:
     records = (state.record for state in log.head.list_ancestors())
     commits = (record for record in records if isinstance(record, Commit))
     reports = [report for commit in commits for report in commit.captures or ()]
-    tile_count = sum(count_tiles(report.tiles) for report in reports)
+    initial_counts = log.genesis.initial_counts.sum(axis=1).tolist()
+    tile_count = sum(initial_counts) + sum(count_tiles(report.tiles) for report in reports)
     missed_count = sum(report.missed_count for report in reports)
-    stop_numbers = {report.satellite: report.stop_number for report in sorted(reports)}
+    stop_numbers = dict(enumerate(initial_counts))
+    stop_numbers |= {report.satellite: report.stop_number for report in sorted(reports)}
     return {
         "tile_count": tile_count,
         "missed_capture_count": missed_count,

@@ -7,7 +7,6 @@ from itertools import chain
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.base.processes.parallel import start_map
@@ -23,7 +22,7 @@ from orbital_rebalancer.checker.tiles.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import Recovered
-from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.log import Genesis, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import get_segment_name, list_segments
 from orbital_rebalancer.records.tiles import compute_class_offsets
@@ -76,13 +75,13 @@ def _measure_received_bytes(directory: RunDirectory, satellite: int) -> int:
 def start_verification(
     directory: RunDirectory,
     satellites: range,
-    initial_counts: IntArray,
+    genesis: Genesis,
     store_format: StoreFormat,
     owned: Sequence[TileSet] | None,
 ) -> Iterator[Callable[[], Inventory]]:
     """Verify the stores of satellites in the background. Yield a function that awaits them."""
-    initial_ranges = list_initial_ranges(initial_counts)
-    class_offsets = compute_class_offsets(initial_counts).tolist()
+    initial_counts, initial_ranges = genesis.initial_counts, list_initial_ranges(genesis)
+    class_offsets = genesis.class_offsets or compute_class_offsets(initial_counts).tolist()
     has_other_hosts = len(satellites) < len(initial_counts)
 
     def verify_satellite(satellite: int) -> tuple[list[Piece], DamageEvidence]:
@@ -121,14 +120,12 @@ def write_inventory(
     directory: RunDirectory,
     host_index: int,
     satellites: range,
-    initial_counts: IntArray,
+    genesis: Genesis,
     store_format: StoreFormat,
     last_plan: Plan | None,
 ) -> None:
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
-    with start_verification(
-        directory, satellites, initial_counts, store_format, None
-    ) as await_inventory:
+    with start_verification(directory, satellites, genesis, store_format, None) as await_inventory:
         inventory, plan_key = await_inventory(), get_plan_key(last_plan)
     inventory = msgspec.structs.replace(inventory, stores=dict(inventory.stores), plan_key=plan_key)
     with replace_file(directory.get_inventory_path(host_index)) as temporary_path:

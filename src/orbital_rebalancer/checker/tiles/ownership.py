@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
 
-from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.packed_map import PackedDict
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.log.chain import EpochTree
 from orbital_rebalancer.checker.log.commit_log import LogReplay
 from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles, format_tiles
-from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.log import Commit, Genesis
 from orbital_rebalancer.records.transfers import ROW_BITS
 
 
@@ -42,8 +42,14 @@ class Handoff(NamedTuple):
     stop: int
 
 
-def list_initial_ranges(initial_counts: IntArray) -> PackedDict[Ranges]:
+def list_initial_ranges(genesis: Genesis) -> PackedDict[Ranges]:
     """Return each satellite's tiles at mission time 0, class by class."""
+    initial_counts = genesis.initial_counts
+    if genesis.class_offsets:
+        ranges: list[Ranges] = [[] for _ in initial_counts]
+        for satellite, first, stop in genesis.initial_ranges or ():
+            ranges[satellite].append((first, stop))
+        return PackedDict(Ranges, enumerate(ranges))
     stops = initial_counts.T.cumsum().reshape(initial_counts.T.shape).T
     rows = (
         [
@@ -104,7 +110,7 @@ class Ownership:
     """Every change on every fork. owned and missing are at the end of the ground's chain."""
 
     def __init__(self, log: LogReplay, findings: Findings) -> None:
-        self.initial_ranges = list_initial_ranges(log.genesis.initial_counts)
+        self.initial_ranges = list_initial_ranges(log.genesis)
         self.tree = EpochTree(log.epochs)
         self.tiles = [
             OwnedTiles(ranges, self.tree) for ranges in chain(self.initial_ranges.values(), [[]])

@@ -157,6 +157,8 @@ def encode_dataset(dataset: Dataset) -> dict[str, EncodedFile]:
         "capture counts": dataset.captures.label_counts if dataset.captures else None,
         "capture times": dataset.captures.times_s if dataset.captures else None,
     }
+    if dataset.captures and dataset.captures.onboard_counts is not msgspec.UNSET:
+        arrays["onboard counts"] = dataset.captures.onboard_counts
     arrays |= {role: array for role, array in optional_arrays.items() if array is not None}
     headers = {role: _get_header(array) for role, array in arrays.items()}
     stored = _StoredDataset(dataset.spec, headers, dataset.fingerprint, dataset.split_records)
@@ -175,7 +177,11 @@ def map_dataset(store: FileStore, file_names: Mapping[str, str]) -> Dataset:
         arrays[role] = _view_array(header, load_file(file_names[role]))
     captures = None
     if "capture times" in arrays:
-        captures = CaptureSchedule(arrays["capture counts"], arrays["capture times"])
+        captures = CaptureSchedule(
+            arrays["capture counts"],
+            arrays["capture times"],
+            arrays.get("onboard counts", msgspec.UNSET),
+        )
     return Dataset(
         spec=stored.spec,
         training_images=arrays["training images"],

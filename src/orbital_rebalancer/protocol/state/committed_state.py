@@ -105,6 +105,8 @@ class CommittedState:
         ownership = Ownership.from_counts(counts)
         if genesis.class_offsets:
             ownership = Ownership.from_class_offsets(len(counts), np.array(genesis.class_offsets))
+            rows = np.array(list(genesis.initial_ranges or ()), OWNED_RANGE)
+            ownership = ownership.assign_ranges(rows, rows["satellite"], False)
             captures = ReportedCaptures(counts.sum(axis=1), counts)
         return CommittedState(
             epoch=0,
