@@ -174,7 +174,9 @@ def test_forecast_lasts_until_the_horizon_or_the_budget():
     )
     options += [f"--set=training.energy_budget_wh={plan['energy_wh'] / 2}"]
     limited = run_json_command("plan", *options, "--set=training.horizon_s=20000", exit_status=3)
-    assert limited["forecast_end_s"] == pytest.approx(10000, rel=0.2)
+    # More frugal rounds make the budget last for over half of the horizon.
+    assert 10000 < limited["forecast_end_s"] < 20000
+    assert limited["energy_wh"] == pytest.approx(plan["energy_wh"] / 2, rel=0.01)
 
 
 @pytest.mark.processes

@@ -44,7 +44,8 @@ def test_direct_action_under_an_energy_budget_has_no_trainer_behind_a_crosslink(
     snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
     state = decode_state(snapshot)
     state.review_s = state.review_progress = np.inf
-    state.decision = replace(state.decision, action=state.decision.action._replace(is_direct=True))
+    action = state.decision.action._replace(is_direct=True)
+    state.decision = replace(state.decision, action=action, is_budget_binding=True)
     schedule = planner.schedule_epoch(replace(snapshot, planner_state=state.to_bytes()))
     assert schedule.training["satellite"].tolist() == [snapshot.leader or 0]
     assert schedule.hops["has_model"].sum() == 2

@@ -71,8 +71,11 @@ def test_a_pretrained_model_needs_few_rounds(sample_count, measured_rounds):
     assert rounds == pytest.approx(measured_rounds, rel=0.3)
 
 
-@pytest.mark.parametrize(("progress", "stage"), [(0.3, Stage.TIED), (1.0, Stage.WHOLE)])
-def test_a_flat_accuracy_releases_no_stage_if_scarce_tiles_explain_it(progress, stage):
+@pytest.mark.parametrize(
+    ("progress", "accuracy", "stage"),
+    [(0.3, 0.7, Stage.TIED), (1.0, 0.7, Stage.WHOLE), (0.3, 0.22, Stage.WHOLE)],
+)
+def test_a_flat_accuracy_releases_no_stage_if_scarce_tiles_explain_it(progress, accuracy, stage):
     inputs = load_inputs(scenario := load_scenario(None, {"training.target_accuracy": 0.9}))
     predictor = build_predictor(
         scenario, inputs.profile, build_recipe("shampoo", scenario.training)
@@ -81,7 +84,7 @@ def test_a_flat_accuracy_releases_no_stage_if_scarce_tiles_explain_it(progress, 
     stage_progress = StageProgress(Stage.TIED)
     for number in range(1, round_count + 1):
         stage_progress = stage_progress.add_rounds(np.full(10, 400), range(number, number + 1), 3.0)
-        stage_progress = stage_progress.add_accuracy(0.7, number)
+        stage_progress = stage_progress.add_accuracy(accuracy, number)
     state = PlannerState(
         progress=ProgressState(progress, round_count, evaluated_progress=progress),
         remaining_progress=0.4,

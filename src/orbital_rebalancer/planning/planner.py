@@ -1,8 +1,9 @@
 """Turns the committed state into the next epoch's schedule."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cache
 from itertools import product
 
 import numpy as np
@@ -40,7 +41,11 @@ from orbital_rebalancer.planning.restoration_planner import (
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
-from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
+from orbital_rebalancer.planning.scheduling.budget import (
+    BatteryAllocation,
+    compute_work,
+    count_samples,
+)
 from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
     RoundModel,
@@ -69,6 +74,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_training_speed,
 )
 from orbital_rebalancer.planning.search.cost_model import count_distinct_tiles, select_trainers
+from orbital_rebalancer.planning.search.horizon_accuracy import estimate_horizon_accuracy
 from orbital_rebalancer.planning.search.review import review_decision
 from orbital_rebalancer.planning.search.stragglers import find_omitted_classes
 from orbital_rebalancer.planning.search.strategy import Strategy
@@ -78,7 +84,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import bind_held_counts, bind_regions
+from orbital_rebalancer.prediction.predictor import Predictor, bind_held_counts, bind_regions
 from orbital_rebalancer.prediction.progress import MAX_MISSED_PROGRESS
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -145,12 +151,18 @@ class Planner:
         class_names: Sequence[str],
         profile: JobProfile,
         omits_frozen: bool = False,
+        get_horizon_accuracy: Callable[[], float | None] | None = None,
     ) -> None:
+        """The planners that one job derives from its first share its get_horizon_accuracy."""
+        self.get_horizon_accuracy = get_horizon_accuracy or cache(self._estimate_horizon_accuracy)
+        self._planner_without_budget: Planner | None = None
         self.scenario, self._training, self.world = scenario, scenario.training, world
         arguments = scenario, world, label_counts, class_names, profile
-        self.strategy = Strategy(*arguments, omits_frozen)
+        self.strategy = Strategy(*arguments, omits_frozen, self.get_horizon_accuracy)
         sends_frozen = bool(profile.layout.frozen) and not self.strategy.omits_frozen
-        self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
+        self._planner_without_frozen = (
+            Planner(*arguments, True, self.get_horizon_accuracy) if sends_frozen else None
+        )
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
         self._label_counts, self.class_names, self.profile = label_counts, class_names, profile
         self.redistributor = Redistributor(scenario, world, self.strategy)
@@ -163,14 +175,37 @@ class Planner:
         )
         return Planner(scenario, self.world, *labels, self.profile)
 
+    def _build_without_budget(
+        self, scenario: Scenario, get_horizon_accuracy: Callable[[], float | None]
+    ) -> "Planner":
+        scenario = replace(scenario, training=replace(scenario.training, energy_budget_wh=None))
+        labels = self._label_counts, self.class_names
+        return Planner(scenario, self.world, *labels, self.profile, False, get_horizon_accuracy)
+
+    def get_planner_without_budget(self) -> "Planner":
+        """Return the planner of the same job without training.energy_budget_wh."""
+        if self._planner_without_budget is None:
+            arguments = self.scenario, self.get_horizon_accuracy
+            self._planner_without_budget = self._build_without_budget(*arguments)
+        return self._planner_without_budget
+
+    def _estimate_horizon_accuracy(self) -> float | None:
+        """The result depends on neither the policy nor the budget. It is None with a target."""
+        if not self._training.has_fixed_duration:
+            return None
+        scenario = replace(self.scenario, planner=replace(self.scenario.planner, policy="none"))
+        return estimate_horizon_accuracy(self._build_without_budget(scenario, lambda: None))
+
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
         state = restore_state(snapshot, predictor, target := get_effective_target(self._training))
+        forecaster: Predictor | None = predictor
         if self._training.has_fixed_duration:
+            forecaster = None  # Without a target, no forecast can excuse a flat accuracy.
             time_ratio = self._training.horizon_s / max(snapshot.time_s, 1e-9)
             target = state.stage_progress.expect_accuracy(time_ratio)
         select_stage(
-            snapshot, state, self.strategy.stages, target, self.profile.calibration, predictor
+            snapshot, state, self.strategy.stages, target, self.profile.calibration, forecaster
         )
         return state
 
@@ -234,7 +269,9 @@ class Planner:
             counts = expected.captures.label_counts
             profile = replace(profile, regions=regions.replace_counts(counts))
         labels = snapshot.captures.label_counts, self.class_names
-        return Planner(self.scenario, self.world, *labels, profile)
+        return Planner(
+            self.scenario, self.world, *labels, profile, False, self.get_horizon_accuracy
+        )
 
     def start_epoch(self, snapshot: PlannerInput) -> PlannerState:
         """Return the state at snapshot. Raise InfeasibleError if no round can ever commit."""
@@ -689,18 +726,20 @@ class Planner:
         # The scheduler searches near this duration, so one unusual round must not set the next.
         decided_s = state.decision.outcome.round_s
         round_s = min(state.round_s, 2 * decided_s) if 4 * state.round_s > decided_s else decided_s
-        if training.energy_budget_wh:
-            total = min(round(action.sample_total), training.max_samples_per_round)
-            training = replace(training, max_samples_per_round=total)
         may_omit = training.min_participation == "auto" and snapshot.round_count > 0
         is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
         is_omitted = find_omitted_classes(training, self.world, snapshot, state, option)
         end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         demand = option.demand._replace(is_overdue=is_overdue & ~is_omitted, end_s=end_s)
+        is_budget_binding = bool(state.decision.is_budget_binding)
+        if is_budget_binding and training.samples_per_round == "auto":
+            speeds = self.world.tiles_per_s / self.world.median_tiles_per_s
+            work = speeds * compute_work(demand.cost, round(action.sample_total) + 1e-3)
+            demand = demand._replace(max_totals=count_samples(demand.cost, work).clip(1))
         # Further trainers only shorten the job, but the search has fitted its own to the budget.
         # Under a lease, a direct budget would let them spend the relay reserve of a slow mesh.
         budget = self._get_round_budget(state)
-        is_limited = training.energy_budget_wh or (action.is_in_orbit and budget is not self.budget)
+        is_limited = is_budget_binding or (action.is_in_orbit and budget is not self.budget)
         is_limited = is_limited and training.min_participation == "auto"
         scenario = replace(self.scenario, training=training)
         directness = (True, False) if action.is_direct and is_limited else (False,)

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.planning.horizon import compute_executed_share
 from orbital_rebalancer.planning.leadership.leader_path import LeaderPath
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.search.actions import Decision
@@ -117,12 +118,21 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.predicted_rounds = repeat_count / progress
         self.missed_progress = tuple(missed.tolist())
 
-    def predict_remaining_share(self) -> float:
-        """Return the part of the decision's outcome that is still ahead."""
+    def predict_remaining_share(self, training: TrainingSettings, time_s: float) -> float:
+        """Return the multiple of the decision's outcome up to the target, or else the horizon."""
+        if training.has_fixed_duration:
+            return compute_executed_share(training, time_s, self.decision.outcome.time_s)
         return self.remaining_progress / self.decision.remaining_progress
 
-    def predict_remaining_time(self) -> float:
-        return self.predict_remaining_share() * self.decision.outcome.time_s
+    def predict_remaining_time(self, training: TrainingSettings, time_s: float) -> float:
+        if training.has_fixed_duration:  # The outcome's time may be infinite.
+            return max(training.horizon_s - time_s, 0.0)
+        return self.predict_remaining_share(training, time_s) * self.decision.outcome.time_s
+
+    def predict_remaining_energy(self, training: TrainingSettings, time_s: float) -> float:
+        """Return the watt-hours of the rounds until the job ends, at the latest at its horizon."""
+        outcome, share = self.decision.outcome, self.predict_remaining_share(training, time_s)
+        return outcome.training_wh * compute_executed_share(training, time_s, outcome.time_s, share)
 
     def adopt_decision(self, decision: Decision, time_s: float) -> None:
         """Apply decision from time_s on."""

@@ -3,12 +3,11 @@
 import math
 import time
 from collections.abc import Sequence
-from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
@@ -16,9 +15,14 @@ from orbital_rebalancer.planning.forecast.snapshots import apply_transfers
 from orbital_rebalancer.planning.leadership.lease_planner import needs_restoration
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.plan_energy import (
+    compute_plan_energy,
+    get_contact_rows,
+    scale_plan,
+)
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState, build_routing_state
-from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy, sum_radio_energy
+from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
     TransferReservation,
@@ -112,7 +116,9 @@ class Redistributor:
         end_s = start_s + interval_s
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         snapshot = replace(snapshot, open_transfers=OpenTransfers())
-        surplus_wh = compute_surplus_energy(self._world, self._budget, snapshot, state, end_s)
+        surplus_wh = compute_surplus_energy(
+            self._world, self._budget, snapshot, state, self._scenario.training, end_s
+        )
         budgets_wh, floor_count = surplus_wh, 0
         # Only the part of a demand that saves time may take energy from training.
         reason = state.decision.reason
@@ -158,9 +164,8 @@ class Redistributor:
     ) -> IntArray:
         """Return the further tiles[N, C] that the satellites will draw, if the job runs long."""
         decision, speeds = state.decision, self._world.tiles_per_s
-        round_count = (
-            LENGTH_RATIOS[-1] * state.predict_remaining_share() * decision.outcome.round_count
-        )
+        share = state.predict_remaining_share(self._scenario.training, snapshot.time_s)
+        round_count = LENGTH_RATIOS[-1] * share * decision.outcome.round_count
         totals = decision.action.sample_total * speeds / np.median(speeds)
         if len(draft.training) and decision.action.trainer_share == 1:
             round_count *= len(draft.training) / len(draft.forest.members)  # They take turns.
@@ -205,23 +210,15 @@ class Redistributor:
         self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState
     ) -> FlowPlan:
         """Scale plan down to the part of training.energy_budget_wh that training does not need."""
-        training_wh = state.predict_remaining_share() * state.decision.outcome.training_wh
+        training_wh = state.predict_remaining_energy(self._scenario.training, snapshot.time_s)
         spare_wh = (self._scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
         spare_wh -= state.decision.reserved_wh
         # The decided move may use the margin, since it was weighed against the budget.
         decided_wh = min(state.decision.outcome.transfer_wh, spare_wh - training_wh)
         spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, decided_wh, 0)
-        if (energy_wh := float(self.compute_plan_energy(plan).sum())) <= spare_wh:
-            return plan
-        share, remainder_wh, routes = spare_wh / energy_wh, 0.0, []
-        for route in plan.routes:
-            route_wh = float(self.compute_plan_energy(replace(plan, routes=(route,))).sum())
-            tile_wh = max(route_wh / route.tile_count, 1e-30)
-            count, remainder_wh = divmod(remainder_wh + share * route_wh, tile_wh)
-            routes.append(replace(route, tile_count=min(int(count), route.tile_count)))
-            if state.decision.reason is None:
-                remainder_wh = 0.0  # The move saves no time, so training gets the remainder.
-        return replace(plan, routes=tuple(route for route in routes if route.tile_count))
+        # If the move saves no time, training gets the remainders.
+        tile_bytes, uses_remainders = self._scenario.data.tile_bytes, bool(state.decision.reason)
+        return scale_plan(self._world, tile_bytes, plan, spare_wh, uses_remainders)
 
     def pack(
         self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
@@ -238,7 +235,9 @@ class Redistributor:
             minimum_wh = (world.energy.transmit_w + world.energy.receive_w) * radio_s / HOUR_S
             # If most tiles are lost, restorations are worth more than training on the others.
             if missing_count <= snapshot.held_counts.sum():
-                surplus_wh = compute_surplus_energy(world, budget, snapshot, state, end_s)
+                surplus_wh = compute_surplus_energy(
+                    world, budget, snapshot, state, self._scenario.training, end_s
+                )
                 allowed_wh = self.compute_plan_energy(plan) + np.maximum(surplus_wh, minimum_wh)
                 budgets_wh = np.minimum(budgets_wh, allowed_wh)
             # Relaying can keep a satellite inside its relay reserve indefinitely.
@@ -272,9 +271,8 @@ class Redistributor:
 
     def compute_restoration_budget(self, snapshot: PlannerInput, state: PlannerState) -> float:
         """Return what the restoration of all missing tiles may spend while the job trains."""
-        decision = state.decision
-        predicted_wh = state.predict_remaining_share() * decision.outcome.training_wh
-        training = self._scenario.training
+        decision, training = state.decision, self._scenario.training
+        predicted_wh = state.predict_remaining_energy(training, snapshot.time_s)
         return compute_restoration_budget(training, snapshot, predicted_wh + decision.reserved_wh)
 
     def reserve_resources(
@@ -287,24 +285,13 @@ class Redistributor:
         paths = [route.contacts for route in plan.routes]
         paths += snapshot.open_transfers.routes.values()
         last_s = float(snapshot.open_transfers.hops["end_s"].max(initial=snapshot.time_s))
-        rows = self._get_contact_rows(paths, max(plan.look_ahead_end_s, last_s))
+        rows = get_contact_rows(self._world, paths, max(plan.look_ahead_end_s, last_s))
         counts = np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
         return TransferReservation(energy_wh, counts, plan.bottlenecks)
 
-    def _get_contact_rows(self, paths: list[tuple[int, ...]], time_s: float) -> RecordArray:
-        """Return the rows of the contacts in paths, which start before time_s."""
-        if paths:
-            # A planner in a new process has not generated these contacts yet.
-            self._world.contacts.get_overlapping(time_s, time_s)
-        return self._world.contacts.rows.take(np.fromiter(chain.from_iterable(paths), int))
-
     def compute_plan_energy(self, plan: FlowPlan) -> FloatArray:
         """Return the watt-hours that the plan's routes cost each satellite."""
-        paths = [route.contacts for route in plan.routes]
-        rows = self._get_contact_rows(paths, plan.look_ahead_end_s)
-        tile_counts = np.array([route.tile_count for route in plan.routes for _ in route.contacts])
-        durations_s = tile_counts * 8 * self._scenario.data.tile_bytes / rows["rate_bps"]
-        return sum_radio_energy(self._world, rows["source"], rows["target"], durations_s)
+        return compute_plan_energy(self._world, self._scenario.data.tile_bytes, plan)
 
     def _build_state(
         self, snapshot: PlannerInput, draft: RoundDraft, budgets_wh: FloatArray

@@ -29,6 +29,8 @@ NEXT_PASS_ORBIT_SHARE = 0.5
 """A model that outgrows a pass waits for about this share of an orbit in each round."""
 MIN_SCARCITY_SLOWDOWN = 1.5
 """Of the predicted rounds over those of equally large rounds on unlimited, balanced tiles."""
+MIN_SCARCE_ACCURACY_SHARE = 0.5
+"""Below this share of the target, only an absent class explains a flat accuracy."""
 
 
 def select_stage(
@@ -58,7 +60,7 @@ def select_stage(
         is_exhausted = current.is_exhausted(target_accuracy)
         if is_exhausted and predictor and not is_expected:
             is_kept = _is_within_forecast(state, predictor, target_accuracy)
-            is_kept = is_kept or _is_slowed_by_tiles(snapshot, state, predictor)
+            is_kept = is_kept or _is_slowed_by_tiles(snapshot, state, predictor, target_accuracy)
             is_exhausted = current.is_exhausted(target_accuracy, ignores_accuracy=is_kept)
         if is_overdue or is_exhausted:
             state.stage_progress = current.start_stage(stages[stages.index(current.stage) + 1])
@@ -78,11 +80,14 @@ def _is_within_forecast(state: PlannerState, predictor: Predictor, target_accura
     return 0 <= stage.compute_log_distance(target_accuracy) < max_distance
 
 
-def _is_slowed_by_tiles(snapshot: PlannerInput, state: PlannerState, predictor: Predictor) -> bool:
+def _is_slowed_by_tiles(
+    snapshot: PlannerInput, state: PlannerState, predictor: Predictor, target_accuracy: float
+) -> bool:
     """Return whether scarce tiles explain a flat accuracy. A larger model would not raise it."""
     stage, progress = state.stage_progress, state.progress
     is_late = progress.progress + state.remaining_progress > MAX_UNEVALUATED_PROGRESS
-    if is_late or not stage.round_count:
+    is_low = stage.means[1] < MIN_SCARCE_ACCURACY_SHARE * target_accuracy
+    if is_late or not stage.round_count or (is_low and not any(state.missed_progress)):
         return False
     weight = min(stage.training / stage.round_count, 0.99)
     class_count = snapshot.held_counts.shape[1]

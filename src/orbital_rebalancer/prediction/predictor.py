@@ -51,6 +51,14 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
     return _CheckedPredictor(predictor, name, scenario.cluster.stall_timeout_s)
 
 
+def bind_target(predictor: Predictor, accuracy: float | None) -> Predictor:
+    """Let the built-in predictor count the rounds to accuracy, unless that is None."""
+    if isinstance(predictor, BuiltinPredictor) and accuracy is not None:
+        constants = predictor.constants | {"target": accuracy}
+        return msgspec.structs.replace(predictor, constants=constants)
+    return predictor
+
+
 def bind_held_counts(
     predictor: Predictor,
     held_counts: ArrayLike,

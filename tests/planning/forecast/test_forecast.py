@@ -26,6 +26,7 @@ from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.search.actions import Action
 from orbital_rebalancer.planning.search.pace import Pace
+from orbital_rebalancer.planning.search.selection import Selection
 
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 
@@ -222,8 +223,9 @@ def test_search_under_a_budget_includes_the_energy_of_slow_ground_links(aggregat
     def predict_energy_wh(downlink_bps):
         overrides = {"training.aggregator": aggregator, "training.energy_budget_wh": 1e6}
         planner = build_mesh_planner(overrides, downlink_bps)
-        decision = select_first_decision(planner).best.proposal.decision
-        return decision.outcome.energy_wh, forecast_run(planner)
+        snapshot = planner.build_initial_snapshot()
+        best = Selection(planner, snapshot, planner.start_epoch(snapshot)).best  # as if it binds
+        return best.proposal.decision.outcome.energy_wh, forecast_candidate(best)
 
     energy_wh, forecast = predict_energy_wh(5e6)
     assert energy_wh > 2 * predict_energy_wh(2e9)[0]

@@ -25,8 +25,9 @@ from orbital_rebalancer.planning.restoration_planner import (
     build_transfer_epoch,
 )
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.plan_energy import scale_plan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
-from orbital_rebalancer.planning.routing.state import build_routing_state
+from orbital_rebalancer.planning.routing.state import RoutingState, build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_control_epoch
 from orbital_rebalancer.planning.spending import compute_restoration_budget
@@ -41,6 +42,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 EPOCH_S = 30.0
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
+MAX_MOVE_BUDGET_SHARE = 0.25
+"""No move takes the spent energy beyond this share of training.energy_budget_wh."""
 POLL_S = 2.0
 POLL_INTERVAL_SHARE = 0.1
 """Of training.horizon_s. In its second half, this long without a plan triggers a poll."""
@@ -111,9 +114,7 @@ class TransferScheduler:
         if snapshot.missing_counts.any() and not needs_restoration(self._scenario, snapshot):
             max_wh = compute_restoration_budget(self._scenario.training, snapshot)
             routing = replace(routing, max_restored_tile_wh=max_wh / snapshot.missing_counts.sum())
-        plan = FlowPlan()
-        if demand is not None:
-            plan = self._router.solve(demand, routing, snapshot.time_s, deadline_s)
+        plan = FlowPlan() if demand is None else self._solve(demand, routing, snapshot, deadline_s)
         return draft, self._router.pack(plan, routing)
 
     def _schedule_poll(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:
@@ -138,6 +139,16 @@ class TransferScheduler:
         times_s = snapshot.exchange.clients["plan_s"] + POLL_INTERVAL_SHARE * horizon_s
         is_owner = (snapshot.held_counts + snapshot.missing_counts).any(axis=1)
         return np.where(is_owner, times_s.clip(MAX_POSTPONED_SHARE * horizon_s), math.inf)
+
+    def _solve(
+        self, demand: Demand, routing: RoutingState, snapshot: PlannerInput, end_s: float
+    ) -> FlowPlan:
+        """Route demand, and scale it down to its share of training.energy_budget_wh."""
+        budget_wh = self._scenario.training.energy_budget_wh or math.inf
+        if (spare_wh := MAX_MOVE_BUDGET_SHARE * budget_wh - snapshot.spent_wh) <= 0:
+            return FlowPlan()
+        plan = self._router.solve(demand, routing, snapshot.time_s, end_s)
+        return scale_plan(self._world, self._scenario.data.tile_bytes, plan, spare_wh, True)
 
     def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
         """Return when the ground can next restore tiles, or poll for lost ones, from min_time_s on.

@@ -50,9 +50,14 @@ class SitePlanner:
 
     @cached_property
     def prefers_ground(self) -> bool:
-        """Whether the policy requires the ground, or its roll-out ends before the orbit's best."""
+        """Whether the policy requires the ground, or its roll-out beats the orbit's best."""
         if self._planner.scenario.planner.policy == POLICY:
             return True
+        if self._planner.scenario.training.has_fixed_duration:
+            orbit_progress = 0.0
+            with suppress(InfeasibleError):
+                orbit_progress = select_first_decision(self._planner).best.predict_progress()
+            return self.rollout.predict_horizon_progress() > orbit_progress
         orbit_s = math.inf
         with suppress(InfeasibleError):
             best = select_first_decision(self._planner).best

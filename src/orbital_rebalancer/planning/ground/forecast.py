@@ -1,6 +1,7 @@
 """Predicts a job that trains on the ground, by running its planner without a cluster."""
 
 import math
+from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from orbital_rebalancer.planning.ground.planner import GroundPlanner
 from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.predictor import Predictor, bind_target, build_predictor
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.captures import ReportedCaptures
@@ -47,10 +48,24 @@ class GroundRollout:
             captures = ReportedCaptures(0 * counts.sum(1), 0 * counts)
             self.snapshot = replace(self.snapshot, held_counts=0 * counts, captures=captures)
         self.recipe = planner.rounds.get_final_recipe()
-        self._predictor = build_predictor(planner.scenario, planner.profile, self.recipe)
+        self._has_target = not planner.scenario.training.has_fixed_duration
         self._schedules: list[Schedule] = []
         self._sample_count, self._parts_s = 0, np.zeros(len(TimeUse()))
         self._error: InfeasibleError | None = None
+
+    @cached_property
+    def _predictor(self) -> Predictor:
+        predictor = build_predictor(self._planner.scenario, self._planner.profile, self.recipe)
+        return bind_target(predictor, self._orbit.get_horizon_accuracy())
+
+    def predict_horizon_progress(self) -> float:
+        """Return the progress at training.horizon_s, or when the job stops. It may exceed 1."""
+        self.advance()
+        time_s, horizon_s = self.snapshot.time_s, self._planner.scenario.training.horizon_s
+        return self._predict_progress(1.0 if self._error or not time_s else horizon_s / time_s)
+
+    def _has_reached_target(self) -> bool:
+        return self._has_target and self._predict_progress() >= 1
 
     def _predict_progress(self, time_ratio: float = 1.0) -> float:
         """Return the samples over those that the target needs, after time_ratio times as long."""
@@ -73,7 +88,7 @@ class GroundRollout:
         """Schedule epochs until the target, the horizon or end_s, or until MAX_EPOCH_COUNT."""
         planner = self._planner
         end_s = min(end_s, planner.scenario.training.horizon_s)
-        while self.snapshot.time_s < end_s and not self._error and self._predict_progress() < 1:
+        while self.snapshot.time_s < end_s and not (self._error or self._has_reached_target()):
             if len(self._schedules) >= MAX_EPOCH_COUNT * (1 if self._sample_count else 4):
                 return
             try:
@@ -90,9 +105,10 @@ class GroundRollout:
 
     def predict_arrival(self) -> float:
         """Return when the ground has the finished model, even if that is after the horizon."""
-        if self._predict_progress() >= 1:
+        if self._has_reached_target():
             return self.snapshot.time_s
-        if self._error or self._predict_progress(high := MAX_TIME_RATIO) < 1:
+        high = MAX_TIME_RATIO
+        if self._error or not self._has_target or self._predict_progress(high) < 1:
             return math.inf
         low = 1.0
         while high > 1.001 * low:

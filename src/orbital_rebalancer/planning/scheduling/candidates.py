@@ -14,6 +14,7 @@ from orbital_rebalancer.planning.scheduling.budget import (
     count_samples,
 )
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
+from orbital_rebalancer.planning.scheduling.links import TIME_STEP_S
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
@@ -51,6 +52,8 @@ class RoundDemand(NamedTuple):
     """Adopted transfers at each satellite. They wait while it is outside the forest."""
     is_direct: bool = False
     """Whether only the leading satellite trains or, on the ground, only those with an uplink."""
+    max_totals: FloatArray | float = math.inf
+    """The samples that each satellite may draw under a binding training.energy_budget_wh."""
 
 
 MIN_PLANNED_FACTOR = 0.01
@@ -91,6 +94,7 @@ class CandidateBuilder:
         self.training, self.search, self.demand, world = training, search, demand, search.world
         self.build_candidate, snapshot = cache(self._build_candidate), search.snapshot
         self.max_totals = np.minimum(snapshot.held_counts.sum(1), training.sample_limit)
+        self.max_totals = np.minimum(self.max_totals, demand.max_totals).astype(np.int64)
         self._tiles_per_s = self._estimate_speeds()
         self.median_tiles_per_s = float(np.median(self._tiles_per_s))
         self.sample_s = demand.cost.sample_cost / self.median_tiles_per_s
@@ -143,7 +147,10 @@ class CandidateBuilder:
             training_s = min(training_s, max(self.training.horizon_s - search.start_s, 0))
         training_s += self.compute_median_time(demand.min_sample_count)
         highest_s = 2 * search.max_wait_s + training_s + demand.ground_s
-        return max(lowest_s, demand.min_duration_s), min(highest_s, demand.end_s - search.start_s)
+        end_s = demand.end_s
+        if self.training.has_fixed_duration and self.training.samples_per_round == "auto":
+            end_s = min(end_s, self.training.horizon_s - TIME_STEP_S)  # A deadline is rounded up.
+        return max(lowest_s, demand.min_duration_s), min(highest_s, end_s - search.start_s)
 
     def exclude_late_returns(self) -> None:
         """Make satellites ineligible whose update cannot reach the ground within the wait limit.

@@ -8,6 +8,7 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 LOOKAHEAD_POINT_COUNT = 8
 
@@ -20,6 +21,7 @@ def compute_surplus_energy(
     budget: BatteryAllocation,
     snapshot: PlannerInput,
     state: PlannerState,
+    training: TrainingSettings,
     end_s: float,
 ) -> FloatArray:
     """Return what transfers can spend by end_s without taking energy from rounds like the last."""
@@ -30,7 +32,8 @@ def compute_surplus_energy(
     training_w = np.minimum(totals * budget.sample_wh * HOUR_S / round_s, energy.compute_w)
     training_w += np.where(totals > 0, 2 * budget.leaf_wh * HOUR_S / round_s, 0)
 
-    lookahead_s = LOOKAHEAD_MARGIN * max(state.predict_remaining_time(), state.round_s)
+    remaining_s = state.predict_remaining_time(training, start_s)
+    lookahead_s = LOOKAHEAD_MARGIN * max(remaining_s, state.round_s)
     lookahead_s = max(min(lookahead_s, float(energy.period_s.max())), end_s - start_s)
     surplus_wh = np.full(world.satellite_count, np.inf)
     for time_s in np.linspace(end_s, start_s + lookahead_s, LOOKAHEAD_POINT_COUNT).tolist():

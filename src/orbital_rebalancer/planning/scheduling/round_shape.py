@@ -65,6 +65,8 @@ def _search_candidates(builder: CandidateBuilder, previous_s: float) -> Candidat
     if not builder.reachable.any():
         return None
     training, (lowest_s, highest_s) = builder.training, builder.compute_duration_range()
+    if highest_s <= 0:
+        return None
     start_s = min(max(previous_s + builder.sample_s / 2, lowest_s), highest_s)
     is_local = previous_s > 0 and builder.has_participation(start_s)
     if not is_local and (training.min_participation, training.samples_per_round) != ("auto",) * 2:

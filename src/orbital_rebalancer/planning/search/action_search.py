@@ -8,24 +8,34 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.planning.horizon import compute_executed_share
 from orbital_rebalancer.planning.leadership.leader_path import PathRules
 from orbital_rebalancer.planning.search.actions import Action, Decision, Outcome
 from orbital_rebalancer.planning.search.cost_model import CARRIED_TILES, IDEAL, CostModel
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 
 OVERSPENDING_EXPONENT = 20.0
 """Weight of the log of the excess over the energy budget, so that any affordable action wins."""
 
 
-def _compute_budgeted_energy(outcome: Outcome) -> float:
-    """Return the watt-hours of training.energy_budget_wh that outcome needs, with the margin."""
-    return TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
+def _compute_budgeted_energy(outcome: Outcome, share: float = 1.0) -> float:
+    """Return the watt-hours that the move and share of the rounds need, with the margin."""
+    return TUNING.budget_margin * share * outcome.training_wh + outcome.transfer_wh + 1e-12
 
 
-def compute_overspending_cost(energy_wh: float, budget_wh: float) -> float:
-    """Return the addition to the log of the time if energy_wh exceeds budget_wh."""
+def compute_overspending_cost(
+    training: TrainingSettings, energy_wh: float, transfer_wh: float, budget_wh: float
+) -> float:
+    """Return the addition to the log of the time if energy_wh exceeds budget_wh.
+
+    energy_wh includes transfer_wh. With a fixed duration it is the energy until the horizon, and
+    the job delivers the share of its rounds that the rest of the budget pays for.
+    """
+    if training.has_fixed_duration:
+        return math.log(max((energy_wh - transfer_wh) / max(budget_wh - transfer_wh, 1e-12), 1))
     return OVERSPENDING_EXPONENT * math.log(max(energy_wh / max(budget_wh, 1e-12), 1))
 
 
@@ -37,6 +47,7 @@ class Search:
         self.models, model = dict(models), next(iter(models.values()))
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
+        self._start_s = model.snapshot.time_s
         self._has_moved = not np.array_equal(model.snapshot.held_counts, model.initial_counts)
         self.predict_outcome: Callable[[Action], Outcome] = cache(
             lambda action: self._get_model(action).predict_outcome(action)
@@ -52,9 +63,16 @@ class Search:
         """Return the search whose budget corrects the error of outcome, which has that cost."""
         search = Search(self.models)
         search.predict_outcome = self.predict_outcome
-        ratio = math.exp(overspending_cost / OVERSPENDING_EXPONENT)
-        search._remaining_wh = min(_compute_budgeted_energy(outcome) / ratio, self._remaining_wh)
+        exponent = 1.0 if self._training.has_fixed_duration else OVERSPENDING_EXPONENT
+        budget_wh = self._compute_needed_energy(outcome) / math.exp(overspending_cost / exponent)
+        search._remaining_wh = min(budget_wh, self._remaining_wh)
         return search
+
+    def _compute_needed_energy(self, outcome: Outcome) -> float:
+        if not self._training.has_fixed_duration:
+            return _compute_budgeted_energy(outcome)
+        share = compute_executed_share(self._training, self._start_s, outcome.time_s)
+        return _compute_budgeted_energy(outcome, share)
 
     @cached_property
     def ideal_actions(self) -> list[Action]:
@@ -68,11 +86,11 @@ class Search:
     def compute_cost(self, action: Action) -> float:
         """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
         outcome = self.predict_outcome(action)
-        energy_wh = _compute_budgeted_energy(outcome)
+        energies_wh = self._compute_needed_energy(outcome), outcome.transfer_wh, self._remaining_wh
         return (
             math.log(outcome.expected_s)
-            + compute_overspending_cost(energy_wh, self._remaining_wh)
-            + TUNING.time_tolerance * math.log2(energy_wh)
+            + compute_overspending_cost(self._training, *energies_wh)
+            + TUNING.time_tolerance * math.log2(_compute_budgeted_energy(outcome))
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
             + TUNING.local_step_tolerance * self._has_local_steps(action)

@@ -98,4 +98,6 @@ class Decision(msgspec.Struct, frozen=True):
     """The end of the roll-out, if that has not reached the target."""
     suspect_count: int = 0
     """The suspects that the decision has left out."""
+    is_budget_binding: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set if training.energy_budget_wh does not cover the decision that is best without it."""
     search_s: float | None = None

@@ -53,7 +53,8 @@ class Proposer:
         choices = strategy.list_aggregators(snapshot, state)
         paths = self._list_paths() if True in choices else []
         first = replace(state, path=paths[0]) if paths else state
-        time_s = remaining_s = state.predict_remaining_time() if state.review_s else 0.0
+        remaining_s = state.predict_remaining_time(strategy.scenario.training, snapshot.time_s)
+        time_s = remaining_s = remaining_s if state.review_s else 0.0
         if paths:  # The path search has already looked as far as the job on the present tiles.
             is_finished = paths[-1].finish_s <= paths[-1].end_s + paths[-1].slot_s
             ratio = 1.0 if is_finished else TUNING.span_ratio

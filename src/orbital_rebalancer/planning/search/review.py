@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.search.selection import Selection, select_first_decision
+from orbital_rebalancer.planning.search.selection import select_decision, select_first_decision
 from orbital_rebalancer.planning.search.strategy import is_search_blocking
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.codec import encode
@@ -55,7 +55,7 @@ def _decide(
     if _is_initial(planner, snapshot, state) and not is_measured:
         selection = select_first_decision(planner)
     else:
-        selection = Selection(planner, snapshot, state, is_leader_failing)
+        selection = select_decision(planner, snapshot, state, is_leader_failing)
     state.pending_decision = decision = selection.build_decision()
     if is_measured:
         state.search_wall_s = time.perf_counter() - started_s
@@ -99,14 +99,12 @@ def _is_on_pace(planner: EpochScheduler, snapshot: PlannerInput, state: PlannerS
     late_s *= late_s > TUNING.min_change_gain * decision.outcome.time_s  # No change gains less.
     delay_s = max(late_s, state.pace.lost_s)
     final_progress = decision.progress + decision.remaining_progress
-    needed_wh = (
-        TUNING.budget_margin * state.predict_remaining_share() * decision.outcome.training_wh
-    )
+    training = planner.scenario.training
+    needed_wh = TUNING.budget_margin * state.predict_remaining_energy(training, snapshot.time_s)
     return (
         snapshot.time_s < decision.expiry_s
         and snapshot.silent.sum() >= decision.suspect_count
         and elapsed_s <= PACE_TOLERANCE * (elapsed_s - delay_s)
         and progress + state.remaining_progress <= PACE_TOLERANCE * final_progress
-        and snapshot.spent_wh + needed_wh
-        <= (planner.scenario.training.energy_budget_wh or math.inf)
+        and snapshot.spent_wh + needed_wh <= (training.energy_budget_wh or math.inf)
     )

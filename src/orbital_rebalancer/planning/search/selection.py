@@ -2,6 +2,7 @@
 
 The first decision takes the earliest forecast that fits in the energy budget and executes any move
 table. It has no other margin: a known bias belongs in the roll-out, where `plan` shows it.
+Every decision is first made without the budget, which matters only if it does not cover that one.
 """
 
 import math
@@ -9,11 +10,13 @@ from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
 from orbital_rebalancer.planning.forecast.rollout import MAX_STEP_COUNT, Rollout
 from orbital_rebalancer.planning.forecast.snapshots import delay_snapshot, estimate_arrival
+from orbital_rebalancer.planning.horizon import compute_executed_share
 from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.search.action_search import compute_overspending_cost
@@ -71,21 +74,51 @@ class Candidate:
     @cached_property
     def lease_energy(self) -> LeaseEnergy:
         """It is predicted only under training.energy_budget_wh."""
-        training = self.rollout.planner.scenario.training
-        if not training.energy_budget_wh:
-            return LeaseEnergy()
-        end_s = self.arrival_s if self.arrival_s <= training.horizon_s else self.rollout.end_s
+        has_budget = self.rollout.planner.scenario.training.energy_budget_wh
+        return self._predict_lease_energy() if has_budget else LeaseEnergy()
+
+    def _predict_lease_energy(self) -> LeaseEnergy:
+        horizon_s = self.rollout.planner.scenario.training.horizon_s
+        end_s = self.arrival_s if self.arrival_s <= horizon_s else self.rollout.end_s
         return predict_lease_energy(self.rollout, end_s)
+
+    @cached_property
+    def executed_share(self) -> float:
+        """The multiple of training_wh that the job spends until it ends."""
+        (rollout := self.rollout).advance()
+        training, start_s = rollout.planner.scenario.training, rollout.snapshots[0].time_s
+        if (end_s := rollout.predict_training_end()) == math.inf:
+            return 1.0  # training_wh covers only the roll-out's steps.
+        return compute_executed_share(training, start_s, end_s - start_s)
+
+    def _compute_min_budget(self, share: float) -> float:
+        """Return the training.energy_budget_wh that share of the rounds need, with the margin."""
+        energy_wh = TUNING.budget_margin * share * self.training_wh
+        return self.lease_energy.compute_min_budget(energy_wh + self.rollout.sum_transfer_energy())
+
+    def check_budget(self, budget_wh: float) -> bool:
+        """Return whether budget_wh covers this candidate of a planner without a budget."""
+        self.lease_energy = self._predict_lease_energy()  # The reviews will reserve it too.
+        spent_wh = self.rollout.snapshots[0].spent_wh
+        return spent_wh + self._compute_min_budget(self.executed_share) <= budget_wh
 
     @cached_property
     def overspending_cost(self) -> float:
         """Positive if training.energy_budget_wh does not cover the job with its margin."""
-        rollout, budget_wh = self.rollout, self.rollout.planner.scenario.training.energy_budget_wh
-        if not budget_wh:
+        rollout, training = self.rollout, self.rollout.planner.scenario.training
+        if not training.energy_budget_wh:
             return 0.0
-        energy_wh = TUNING.budget_margin * self.training_wh + rollout.sum_transfer_energy()
-        energy_wh = self.lease_energy.compute_min_budget(energy_wh)
-        return compute_overspending_cost(energy_wh, budget_wh - rollout.snapshots[0].spent_wh)
+        # A candidate that misses its target must not gain from spending little by the horizon.
+        share = self.executed_share if training.has_fixed_duration else 1.0
+        energies_wh = self._compute_min_budget(share), rollout.sum_transfer_energy()
+        remaining_wh = training.energy_budget_wh - rollout.snapshots[0].spent_wh
+        return compute_overspending_cost(training, *energies_wh, remaining_wh)
+
+    def predict_progress(self) -> float:
+        """Return the progress that a job with a fixed duration delivers. It may exceed 1."""
+        is_late = self.arrival_s > self.rollout.planner.scenario.training.horizon_s
+        share = self.rollout.predict_delivered_share() if is_late else self.executed_share
+        return share * math.exp(-self.overspending_cost)
 
     @cached_property
     def cost(self) -> float:
@@ -212,6 +245,7 @@ class Selection:
 
     def _add_candidates(self, proposals: list[Proposal], snapshot: PlannerInput) -> list[Candidate]:
         last, candidates = self._state, []
+        has_budget = bool(self._planner.scenario.training.energy_budget_wh)
         has_table_path = any(item.decision.path_rules.follows_table for item in proposals)
         for proposal in proposals:
             decision = replace(
@@ -219,6 +253,7 @@ class Selection:
                 search_s=snapshot.time_s,
                 progress=last.progress.progress,
                 suspect_count=int(snapshot.silent.sum()),
+                is_budget_binding=has_budget or UNSET,
             )
             state = replace(last, path=proposal.path, decision=decision, pending_decision=None)
             excluded_count = len(decision.path_rules.excluded)
@@ -314,10 +349,26 @@ class Selection:
         return min((item for item in self.candidates if item.is_priced), key=get_rank, default=None)
 
 
+def select_decision(
+    planner: EpochScheduler,
+    snapshot: PlannerInput,
+    state: PlannerState,
+    is_leader_failing: bool = False,
+    max_step_count: int = MAX_STEP_COUNT,
+) -> Selection:
+    """Return the selection without training.energy_budget_wh, unless its best exceeds that."""
+    arguments = snapshot, state, is_leader_failing, max_step_count
+    if budget_wh := planner.scenario.training.energy_budget_wh:
+        selection = Selection(planner.get_planner_without_budget(), *arguments)
+        if selection.best.check_budget(budget_wh):
+            return selection
+    return Selection(planner, *arguments)
+
+
 @lru_cache(maxsize=1)
 def _select_first(planner: EpochScheduler, max_step_count: int) -> Selection:
     snapshot = planner.build_initial_snapshot()
-    return Selection(planner, snapshot, planner.start_epoch(snapshot), False, max_step_count)
+    return select_decision(planner, snapshot, planner.start_epoch(snapshot), False, max_step_count)
 
 
 def select_first_decision(
@@ -340,6 +391,8 @@ def _restrict_move(candidate: Candidate) -> Proposal:
     """Return the proposal whose move leaves the budget that the rest of candidate has needed."""
     decision, training_wh = candidate.proposal.decision, candidate.training_wh
     outcome = decision.outcome._replace(training_wh=training_wh, transfer_wh=0.0)
+    if candidate.rollout.planner.scenario.training.has_fixed_duration:  # Their ratio counts.
+        outcome = outcome._replace(time_s=candidate.arrival_s - candidate.start_s)
     reserved_wh = candidate.lease_energy.compute_min_budget(training_wh) - training_wh
     decision = replace(decision, outcome=outcome, reserved_wh=reserved_wh)
     return candidate.proposal._replace(decision=decision)

@@ -1,6 +1,6 @@
 """Builds a job's searches, follows the leader's path, and states the demand of the policy."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 
 import msgspec
@@ -30,7 +30,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_min_sample_count
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.predictor import bind_target, build_predictor
 from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.imports import is_import_path
@@ -70,6 +70,7 @@ class Strategy:
         class_names: Sequence[str],
         profile: JobProfile,
         omits_frozen: bool = False,
+        get_horizon_accuracy: Callable[[], float | None] = lambda: None,
     ) -> None:
         self.scenario, self._world = scenario, world
         self.budget = BatteryAllocation(world, scenario.training)
@@ -93,7 +94,8 @@ class Strategy:
             cost = compute_round_cost(recipe, profile.layout, scenario, world.median_tiles_per_s)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
             demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
-            return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
+            predictor = build_predictor(scenario, profile, recipe)
+            return TrainingOption(recipe, bind_target(predictor, get_horizon_accuracy()), demand)
 
         layout = profile.layout
         self.omits_frozen = omits_frozen or bool(layout.preinstalled and layout.frozen)
@@ -115,16 +117,14 @@ class Strategy:
         def list_options(stage: Stage, is_in_orbit: bool) -> list[TrainingOption]:
             return [build_option(recipe, stage) for recipe in recipes[is_in_orbit]]
 
-        self._list_options, first_stage = list_options, self.stages[0]
-        list_options(Stage.WHOLE, False)  # This refuses a bad predictor.
-        self._first_options = {
-            is_in_orbit: [
-                build_option(option.recipe, first_stage, True)
-                for option in list_options(first_stage, is_in_orbit)
-            ]
-            for is_in_orbit in (False, True)
-            if layout.preinstalled is not None
-        }
+        @cache
+        def list_first_options(is_in_orbit: bool) -> list[TrainingOption]:
+            options = list_options(self.stages[0], is_in_orbit)
+            return [build_option(option.recipe, self.stages[0], True) for option in options]
+
+        self._list_options, self._list_first_options = list_options, list_first_options
+        self._is_preinstalled = layout.preinstalled is not None
+        build_predictor(scenario, profile, recipes[False][0])  # This refuses a bad predictor.
 
     def get_option(self, action: Action, stage: Stage = Stage.WHOLE) -> TrainingOption:
         return self._list_options(stage, action.is_in_orbit)[action.option_index]
@@ -137,13 +137,13 @@ class Strategy:
     def omits_model(self, state: PlannerState) -> bool:
         """Return whether the next round is the one that starts from the preinstalled weights."""
         is_first = state.stage_progress.stage is self.stages[0] and not state.progress.round_count
-        return is_first and bool(self._first_options)
+        return is_first and self._is_preinstalled
 
     def get_current_option(self, state: PlannerState) -> TrainingOption:
         """Return the option of the next round: that of the decision, in the present stage."""
         action, stage = state.decision.action, state.stage_progress.stage
         if self.omits_model(state):
-            return self._first_options[action.is_in_orbit][action.option_index]
+            return self._list_first_options(action.is_in_orbit)[action.option_index]
         return self.get_option(action, stage)
 
     def list_stage_costs(self, state: PlannerState) -> list[RoundCost]:
@@ -255,7 +255,7 @@ class Strategy:
             return False
         return (
             self.get_policy_name(decision) == "planned"
-            and bool(training.energy_budget_wh)
+            and bool(decision.is_budget_binding)
             and training.min_participation == "auto"
             and not self.initial_counts[leader, self.initial_counts.any(0)].all()
             and self.budget.get_direct_budget(False) is self.budget  # The mesh is not slow.
@@ -288,7 +288,8 @@ class Strategy:
     ) -> Demand:
         """Return the tiles that should start to move after delay_s."""
         world, decision, start_s = self._world, state.decision, snapshot.time_s
-        remaining_s = min(state.predict_remaining_time(), self.scenario.training.horizon_s)
+        training = self.scenario.training
+        remaining_s = min(state.predict_remaining_time(training, start_s), training.horizon_s)
         span_s = min(max(TUNING.span_ratio * remaining_s, MIN_SPAN_S), TUNING.supply_lookahead_s)
         policy = self.get_policy(decision)
         if policy and not is_import_path(self.scenario.planner.policy):

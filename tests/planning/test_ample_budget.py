@@ -1,0 +1,84 @@
+"""An energy budget far above a job's need changes none of its plans."""
+
+from itertools import count
+
+import numpy as np
+import pytest
+from support.orbit_jobs import list_records
+
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.simulation.fedbuff_simulator import COMMON_OVERRIDES
+from orbital_rebalancer.simulation.jobs import build_custom_job
+
+BUDGET_RATIO = 100
+SEED_COUNT = 8
+
+
+def generate_settings(seed):
+    """Even seeds have a target, and odd ones a fixed duration."""
+    rng = np.random.default_rng(seed)
+    choices = {
+        "constellation.satellites_per_plane": [2, 3],
+        "data.skew": ["dirichlet", "shards"],
+        "data.tile_bytes": [1e4, 2e6],
+        "planner.policy": ["none", "full", "planned"],
+        "training.aggregator": ["ground", "orbit", "auto"],
+        "training.algorithm": ["auto", "fedavg", "fedavgm"],
+        "training.min_participation": ["auto", "auto", 0.5],
+        "training.samples_per_round": ["auto", "auto", 32],
+        "training.tiles_per_s": [4, 16],
+        "training.horizon_s": [60, 120],
+    }
+    settings = {key: values[rng.integers(len(values))] for key, values in choices.items()}
+    settings |= {"seed": seed, "planner.pilot": False, "training.target_accuracy": 0.6}
+    return settings | ({"training.objective": "accuracy"} if seed % 2 else {})
+
+
+def run_job(settings):
+    """Return the schedules and the spent energy. The accuracy rises with each version."""
+    job, versions = build_custom_job(settings), count()
+    cluster = InProcessCluster(
+        job,
+        read_clock_s=lambda: 0.0,
+        evaluate=lambda _: np.full(job.dataset.spec.class_count, 1 - 6 / (next(versions) + 7)),
+    )
+    while cluster.run_step():
+        pass
+    schedules = [plan.schedule for plan in list_records(cluster, Plan)]
+    assert cluster.leader.committed.round_count
+    return schedules, cluster.leader.committed.spent_wh
+
+
+def describe_work(schedule):
+    transfers = schedule.transfers[["source", "target", "class_index", "tile_count"]]
+    return schedule.leader, schedule.recipe, schedule.sample_counts.tolist(), transfers.tolist()
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_a_budget_of_100_times_the_need_gives_the_same_plans_as_none(seed):
+    settings = generate_settings(seed)
+    expected, need_wh = run_job(settings)
+    actual, spent_wh = run_job(settings | {"training.energy_budget_wh": BUDGET_RATIO * need_wh})
+    assert list(map(describe_work, actual)) == list(map(describe_work, expected))
+    # The messages of a lease state the budget, which adds a few bytes to them.
+    assert spent_wh == pytest.approx(need_wh, rel=1e-6)
+    deadlines_s = [schedule.deadline_s for schedule in expected]
+    assert [schedule.deadline_s for schedule in actual] == pytest.approx(deadlines_s, abs=1e-3)
+
+
+@pytest.mark.simulated
+def test_fedbuff_shrinks_a_move_and_trains_until_its_horizon():
+    settings = COMMON_OVERRIDES | {"training.objective": "accuracy", "training.horizon_s": 300}
+    settings |= {"data.skew": "shards", "data.tile_bytes": 5e8}
+    _, training_wh = run_job(settings | {"planner.policy": "none"})
+    settings |= {"planner.policy": "full"}
+    expected, need_wh = run_job(settings)
+    ample, _ = run_job(settings | {"training.energy_budget_wh": BUDGET_RATIO * need_wh})
+    assert list(map(describe_work, ample)) == list(map(describe_work, expected))
+    budget_wh = 1.5 * training_wh
+    assert need_wh > budget_wh
+    limited, _ = run_job(settings | {"training.energy_budget_wh": budget_wh})
+    assert any(len(schedule.transfers) for schedule in limited)
+    assert limited[-1].deadline_s > 0.9 * settings["training.horizon_s"]
