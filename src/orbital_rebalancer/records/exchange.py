@@ -24,14 +24,6 @@ SESSION = np.dtype(
     ]
 )
 
-PENDING_UPDATE = np.dtype(
-    [
-        ("epoch", "<i8"),  # of its training, or 0 without an update
-        ("base_version", "<i8"),  # the version that its training started from
-        ("last_epoch", "<i8"),  # the epoch in which its training has ended, or 0 while it lasts
-    ]
-)
-
 CLIENT = np.dtype(
     [
         ("base_epoch", "<i8"),  # of the unfinished uplink, or 0
@@ -43,7 +35,9 @@ CLIENT = np.dtype(
         ("end_s", "<f8"),
         ("last_epoch", "<i8"),  # the epoch in which it has ended, or 0 while it lasts
         ("pass_end_s", "<f8"),  # of the pass in which it has begun
-        ("overdue", PENDING_UPDATE),  # requested in the session of that training, without a report
+        ("overdue_epoch", "<i8"),  # of the update that its session requested without a report, or 0
+        ("overdue_version", "<i8"),
+        ("overdue_last_epoch", "<i8"),  # like update_version and last_epoch, for that update
         ("session_s", "<f8"),  # the commit of the last session
         ("plan_s", "<f8"),  # the commit of the last plan that was sent to it, of any kind
     ]
@@ -126,8 +120,8 @@ class ExchangeState(msgspec.Struct, frozen=True, kw_only=True):
     def get_update(self, satellite: int, epoch: int) -> tuple[int, int]:
         """Return the base_version and last_epoch of satellite's uncollected update from epoch."""
         client = self.clients[satellite]
-        if epoch == (overdue := client["overdue"])["epoch"]:
-            return int(overdue["base_version"]), int(overdue["last_epoch"])
+        if epoch == client["overdue_epoch"]:
+            return int(client["overdue_version"]), int(client["overdue_last_epoch"])
         return int(client["update_version"]), int(client["last_epoch"])
 
     def select_trainings(self) -> RecordArray:

@@ -183,7 +183,7 @@ class SessionScheduler:
     ) -> _Session | None:
         snapshot, client = self._snapshot, self._state.clients[satellite]
         update_epoch, start_s = int(client["update_epoch"]), snapshot.time_s
-        if overdue_epoch := int(client["overdue"]["epoch"]):
+        if overdue_epoch := int(client["overdue_epoch"]):
             update_epoch = overdue_epoch
         elif update_epoch:
             training = client["start_s"], client["end_s"], client["pass_end_s"]
@@ -242,7 +242,7 @@ class SessionScheduler:
         session.byte_count = session.sample_count = 0
         session.slice_s = session.training_s = 0.0
         # A slice deletes every update but the requested one, and one may follow an overdue update.
-        if session.is_poll or not tile_count or client["overdue"]["epoch"]:
+        if session.is_poll or not tile_count or client["overdue_epoch"]:
             return
         session.first_byte = int(client["byte_count"]) if client["base_epoch"] else 0
         rest_count = self._broadcast_byte_count - session.first_byte
@@ -297,7 +297,7 @@ class SessionScheduler:
         """Return when the satellite could need another session, and so another epoch."""
         if not session.sample_count:
             is_done = not ((session.byte_count and session.has_ending_contact) or session.is_poll)
-            is_done = is_done and not self._state.clients["overdue"]["epoch"][session.satellite]
+            is_done = is_done and not self._state.clients["overdue_epoch"][session.satellite]
             ground_s = self._ground_s * bool(session.update_epoch)
             return math.inf if is_done else session.report_arrival_s + ground_s
         start_s, pass_end_s = session.plan_arrival_s, self._find_pass_end_s(session)

@@ -29,12 +29,13 @@ def advance_exchange(
         client["session_s"] = schedule.deadline_s
         base_version = version if base_epoch == epoch else client["base_version"]
         if update_epoch and reported[satellite]:
-            client["overdue"] = 0, 0, 0
+            client["overdue_epoch"] = 0
             client["update_epoch"] *= client["update_epoch"] != update_epoch
         if satellite in trainings:
             if client["update_epoch"]:
-                last_epoch = client["last_epoch"] or epoch
-                client["overdue"] = client["update_epoch"], client["update_version"], last_epoch
+                client["overdue_epoch"] = client["update_epoch"]
+                client["overdue_version"] = client["update_version"]
+                client["overdue_last_epoch"] = client["last_epoch"] or epoch
             client["start_s"], client["end_s"] = trainings[satellite]
             client["update_epoch"], client["update_version"] = epoch, base_version
             client["last_epoch"], client["pass_end_s"] = 0, pass_end_s
