@@ -45,6 +45,29 @@ def build_with_loaded_head(class_count):
     return load_weights(build_model(class_count))
 
 
+def build_with_added_class(class_count):
+    model = build_model(class_count)
+    model[2].weight.data[:-1] = load_weights(nn.Linear(24, class_count - 1)).weight.data
+    return model
+
+
+class FlipAveragingBackbone(nn.Sequential):
+    def forward(self, images):
+        features = super().forward(images)
+        return features if self.training else (features + super().forward(images.flip(3))) / 2
+
+
+def build_with_averaged_flips(class_count):
+    return nn.Sequential(FlipAveragingBackbone(*build_backbone()), nn.Linear(24, class_count))
+
+
+def build_with_small_features(class_count):
+    model = build_model(class_count)
+    model[0][5].weight.data *= 0.005
+    model[0][5].bias.data.zero_()
+    return model
+
+
 def build_with_nonlinear_head(class_count):
     return nn.Sequential(build_model(class_count), nn.Softplus())
 

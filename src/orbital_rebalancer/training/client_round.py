@@ -9,9 +9,10 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.recipe import Recipe, Stage
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
+from orbital_rebalancer.training.algorithms.head import compute_sum_bound
 from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.augmentation import (
@@ -176,7 +177,11 @@ class ClientRound:
         repaired, failure, is_custom = None, "", not self._is_built_in
         has_only_change = not update.statistics and math.isfinite(update.loss)
         if not (has_only_change and is_intact(update.change, is_custom)):
-            if (repaired := remove_outlier(update.change, is_custom)) is not None:
+            is_bounded = recipe.stage is Stage.HEAD and (
+                compute_peak(update.change) <= compute_sum_bound(update.statistics["moments"])
+            )
+            repaired = None if is_bounded else remove_outlier(update.change, is_custom)
+            if repaired is not None:
                 update = update._replace(change=repaired)
             failure = self._describe_failure(update)
         if failure:

@@ -61,6 +61,8 @@ def compute_gradient(job, model, parameters, observe=None):
         ("build_model", {"training.algorithm": "shampoo"}, ALL_STAGES[2:]),
         ("build_model", {"training.learning_rate": 0.1}, ALL_STAGES[2:]),
         ("build_with_loaded_head", {}, ALL_STAGES[1:]),
+        ("build_with_added_class", {}, ALL_STAGES[1:]),
+        ("build_with_averaged_flips", {}, ALL_STAGES[1:]),
         ("build_with_nonlinear_head", {}, ALL_STAGES[1:]),
     ],
 )
@@ -170,6 +172,20 @@ def test_solved_head_classifies_and_does_not_depend_on_the_placement():
     assert after > before + 0.2
     head.write(solved, head.read(initial))
     assert np.array_equal(solved, initial)
+
+
+def test_class_share_that_dominates_small_features_is_not_repaired():
+    job = build_job("build_with_small_features")
+    model, validation = job.trainer.model, job.dataset.validation
+    recipe = adapt_recipe(list_recipes(job.scenario, model.layout)[0], Stage.HEAD)
+    state, labels = initialize_state(job.trainer.initialize(0)), validation.labels[:1]
+    counts = np.bincount(labels, minlength=10)[None]
+    broadcast = build_broadcast(model.layout, state, recipe, counts)
+    inputs = ClientInput(validation.tiles[:1], labels, np.random.default_rng(0), {})
+    assert not compute_update(model, recipe, broadcast, inputs).is_repaired
+    # This seed turns the share 1.0 into infinity.
+    flipped = inputs._replace(flip_seed=32 * (24 * 10 + int(labels[0])) + 30)
+    assert compute_update(model, recipe, broadcast, flipped).is_repaired
 
 
 @pytest.mark.parametrize("labels", [[0], [0, 0], [0, 2], [0, 0, 2, 2]], ids=str)

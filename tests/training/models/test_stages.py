@@ -153,8 +153,23 @@ class ShiftedConvolution(nn.Conv2d):
         return super()._conv_forward(values.roll(1, -1).relu(), weight, bias)
 
 
+class AveragedConvolution(nn.Module):
+    """Evaluates with a slow moving average of its kernel."""
+
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Conv2d(8, 8, 3)
+        self.register_buffer("average", self.layer.weight.detach().clone())
+
+    def forward(self, values):
+        if not self.training:
+            return nn.functional.conv2d(values, self.average, self.layer.bias)
+        self.average.lerp_(self.layer.weight.data, 1e-4)
+        return self.layer(values)
+
+
 @pytest.mark.parametrize(
-    "build_layer", [NormalizedConvolution, lambda: ShiftedConvolution(8, 8, 3)]
+    "build_layer", [NormalizedConvolution, AveragedConvolution, lambda: ShiftedConvolution(8, 8, 3)]
 )
 def test_layer_whose_expansion_differs_is_trained_whole(build_layer):
     model = TorchModel("test", lambda: build_module(build_layer(), nn.Conv2d(8, 8, 3)), SPEC)

@@ -58,6 +58,14 @@ class FeatureStatistics(ClientAlgorithm):
         return feature_count * (feature_count + 2), feature_count**2 / 2 + self.layout.size
 
 
+def compute_sum_bound(moments: Float32Array) -> float:
+    """Return a bound, with a margin for rounding, on an intact change of FeatureStatistics.
+
+    A share is at most 1, and a mean at most the root of its feature's moment. Either may dominate.
+    """
+    return 1.001 * math.sqrt(max(float(moments.max(initial=0)), 1))
+
+
 def solve_discriminant(moments: FloatArray, sums: FloatArray) -> FloatArray:
     """Return the classifier[feature + 1, class] for equal priors. An absent class gets zeros.
 

@@ -1,5 +1,6 @@
 """Executes Stage.HEAD: a linear classifier on the features of the preinstalled module."""
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
@@ -9,7 +10,9 @@ import torch
 from torch import nn
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.training.models.model import LayerObserver
+from orbital_rebalancer.training.pytorch.operations import OperationCounter
 from orbital_rebalancer.training.pytorch.probing import (
     are_logits_close,
     perturb_parameters,
@@ -18,6 +21,8 @@ from orbital_rebalancer.training.pytorch.probing import (
 from orbital_rebalancer.training.pytorch.tied_model import ObservedModel, TiedTorchModel
 
 Result = TypeVar("Result")
+MAX_EVALUATION_RATIO = 1.1
+"""Bounds the operations of evaluation mode over those of the charged forward pass."""
 
 
 def _record_inputs(
@@ -33,8 +38,22 @@ def _record_inputs(
         return run_module(), calls
 
 
+def _count_evaluation_flops(module: nn.Module, images: torch.Tensor) -> float:
+    """Return inf if the module refuses to run under the counter."""
+    try:
+        with OperationCounter() as counter:
+            run_evaluation(module, images)
+    except Exception:
+        module.train()
+        return math.inf
+    return float(counter.forward_flops)
+
+
 def has_new_head(model: ObservedModel, module: nn.Module, images: torch.Tensor) -> bool:
-    """Return whether the last matrix has a bias, is not loaded, and alone gives the logits."""
+    """Return whether the last matrix has a bias, is not loaded, and alone gives the logits.
+
+    Evaluation mode must also take no more operations than Stage.HEAD is charged.
+    """
     layout = model.layout
     layers = [item for item in model.observed_layers if item.matrix in layout.matrices[-1:]]
     if not layers:
@@ -47,6 +66,9 @@ def has_new_head(model: ObservedModel, module: nn.Module, images: torch.Tensor) 
         logits, calls = _record_inputs(layer, lambda: run_evaluation(module, images))
         weights = torch.tensor(head.read(model.parameters))
     if [call.shape for call in calls] != [(len(images), head.input_count)]:
+        return False
+    max_flops = MAX_EVALUATION_RATIO * len(images) * layout.forward_flops
+    if not is_format_8_reading() and _count_evaluation_flops(module, images) > max_flops:
         return False
     expected = calls[0] @ weights[:-1] + weights[-1]
     # A module may apply a softmax in evaluation mode, which shifts each tile's logits.

@@ -5,19 +5,22 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.training.models.weight_signatures import WeightSignatures, compute_signature
 from orbital_rebalancer.training.pytorch.probing import get_state
 
 MAX_PATTERN_VALUE_COUNT = 8
 """A matrix with at most this many distinct values is a pattern such as an identity, not trained."""
 SAMPLED_VALUE_COUNT = 1024
+MIN_LOADED_SHARE = 0.05
+"""Of a partly loaded matrix without a whole loaded row. Random weights coincide far less often."""
 
 
 class LoadedWeights(NamedTuple):
     matrix_names: tuple[str, ...]
-    """The parameters with two or more axes that are not zero, and equal for every seed."""
+    """The parameters with two or more axes that are not zero, and partly equal for every seed."""
     is_pretrained: bool
-    """Whether those are most of the weights, or most of the matrices."""
+    """Whether the wholly equal ones are most of the weights, or most of the matrices."""
     signatures: WeightSignatures
     """Of the parameters, buffers and array attributes that are equal for every seed, and not 0."""
 
@@ -49,6 +52,8 @@ def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> Load
             )
         else:
             matrix_balance -= 1
+            if not is_format_8_reading() and _is_partly_loaded(tensor, other_state.get(name)):
+                names.append(name)
     other_arrays = _list_arrays(other)
     signatures = {
         name: compute_signature(name, values)
@@ -58,6 +63,19 @@ def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> Load
         and np.array_equal(values, other_arrays[name], equal_nan=True)
     }
     return LoadedWeights(tuple(names), weight_balance > 0 or matrix_balance > 0, signatures)
+
+
+def _is_partly_loaded(weight: torch.Tensor, other: torch.Tensor | None) -> bool:
+    """Whether both share values, as after a factory has added classes or bands to a layer."""
+    if other is None or other.shape != weight.shape:
+        return False
+    rows = weight.detach().flatten(1)
+    is_equal = rows == other.flatten(1)
+    is_shared = is_equal & (rows != 0)
+    has_row = (is_equal.all(1) & is_shared.any(1)).any()
+    is_large = has_row or is_shared.sum() >= MIN_LOADED_SHARE * rows.numel()
+    # Random signs of one magnitude are equal in half of the elements.
+    return bool(is_large) and bool(rows[is_shared].abs().diff().any())
 
 
 def _list_arrays(module: torch.nn.Module) -> dict[str, np.typing.NDArray[Any]]:

@@ -12,7 +12,7 @@ import torch
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_resuming
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading, is_resuming
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Stage
@@ -44,7 +44,7 @@ from orbital_rebalancer.training.pytorch.normalization import (
     RunningStatistics,
     equalize_normalized_layers,
 )
-from orbital_rebalancer.training.pytorch.observation import observe_layers
+from orbital_rebalancer.training.pytorch.observation import ObservedLayer, observe_layers
 from orbital_rebalancer.training.pytorch.own_generators import (
     find_own_generators,
     preserve_generators,
@@ -60,6 +60,7 @@ from orbital_rebalancer.training.pytorch.probing import (
     seed_global_generators,
     seed_torch,
 )
+from orbital_rebalancer.training.pytorch.profiling import profile_layout
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
 from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel, verify_kernels
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
@@ -126,7 +127,7 @@ class TorchModel:
                 for name in shared_names
                 if name in self._buffer_names or (name in tensors and tensors[name].requires_grad)
             ]
-            layout, self.observed_layers = trace_layout(self._module, tensors, images)
+            layout, self.observed_layers = self._trace_module(images)
             has_batch_statistics = self._check_forward_passes(images)
             self._probe_evaluation(images)
             self.layout = replace(
@@ -177,6 +178,15 @@ class TorchModel:
             buffers = [values[name] for name in self._buffer_names]
             self._monitor = DeterminismMonitor(model_name, self._module, self._generators, buffers)
 
+    def _trace_module(self, images: torch.Tensor) -> tuple[ParameterLayout, list[ObservedLayer]]:
+        """A run that started before format 9 keeps its stages and charges."""
+        module, tensors = self._module, self._select_tensors(self._module)
+        layout, layers = trace_layout(module, tensors, images)
+        if not is_format_8_reading():
+            layout = profile_layout(layout, module, tensors, images)
+        matrices = {matrix.name: matrix for matrix in layout.matrices}
+        return layout, [layer._replace(matrix=matrices[layer.matrix.name]) for layer in layers]
+
     def _trace_crop(self, images: torch.Tensor, spec: TileSpec) -> ParameterLayout | None:
         """Return None if the module fails on crops of images, as one without pooling does.
 
@@ -188,7 +198,7 @@ class TorchModel:
         if any(any(layer._reversed_padding_repeated_twice) for layer in layers):
             return None
         with preserve_state(module), suppress(Exception):
-            layout, _ = trace_layout(module, self._select_tensors(module), crops)
+            layout, _ = self._trace_module(crops)
             checks.check_logits(module, crops, spec.class_count)
             self._statistics.prepare_step(0, tile_count=1)
             checks.check_logits(module, crops[:1], spec.class_count)

@@ -1,12 +1,13 @@
 """Derives a module's ParameterLayout from forward passes. It runs no backward pass."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
 from typing import NamedTuple
 
 import torch
 from torch import nn
+from torch.autograd.graph import Node
 
 from orbital_rebalancer.records.work import Kernel
 from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout, Segment
@@ -32,9 +33,9 @@ def trace_layout(
 ) -> tuple[ParameterLayout, list[ObservedLayer]]:
     """Return the layout of the concatenation of tensors, and the layers that can be observed.
 
-    tensors holds the module's parameters and mutable buffers. sample_flops counts the linear
-    layers and convolutions, and one use per tile of any other matrix. It is a lower bound, so an
-    optimizer's arithmetic, which is charged relative to it, is never undercharged.
+    tensors holds the module's parameters and mutable buffers. The operations and the order of the
+    matrices follow only from calls of LINEAR_TYPES. Runs that started before format 9 keep those,
+    and profile_layout replaces them for all others.
     """
     calls, logits = _record_calls(module, images)
     smaller_calls, _ = _record_calls(module, images[1:])
@@ -144,19 +145,23 @@ def _record_calls(
         return calls, run_seeded(module, images)
 
 
-def _count_uses(logits: torch.Tensor) -> Counter[int]:
-    """Return, by the id of each parameter, how many operations of the autograd graph read it."""
-    counts: Counter[int] = Counter()
+def iterate_graph_edges(logits: torch.Tensor) -> Iterator[Node]:
+    """Yield the target of each edge in the autograd graph of logits."""
     pending = [logits.grad_fn] if logits.grad_fn else []
     visited = set(pending)
     while pending:
         for node, _ in pending.pop().next_functions:
-            if (parameter := getattr(node, "variable", None)) is not None:
-                counts[id(parameter)] += 1
-            elif node is not None and node not in visited:
-                visited.add(node)
-                pending.append(node)
-    return counts
+            if node is not None:
+                yield node
+                if node not in visited:
+                    visited.add(node)
+                    pending.append(node)
+
+
+def _count_uses(logits: torch.Tensor) -> Counter[int]:
+    """Return, by the id of each parameter, how many operations of the autograd graph read it."""
+    parameters = (getattr(node, "variable", None) for node in iterate_graph_edges(logits))
+    return Counter(id(parameter) for parameter in parameters if parameter is not None)
 
 
 def _find_batch_axis(
