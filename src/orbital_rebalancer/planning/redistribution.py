@@ -37,10 +37,14 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import get_region_map
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.transfers import OpenTransfers
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 
 BUNDLE_DUTY = 0.5
 """Share of an epoch in which no tile leaves the leading satellite or enters a standby."""
+
+BASELINE_ENERGY_SHARE = 0.1
+"""Of its spare energy, what a satellite without a surplus spends on a built-in policy's moves."""
 
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
@@ -120,7 +124,7 @@ class Redistributor:
             self._world, self._budget, snapshot, state, self._scenario.training, end_s
         )
         budgets_wh, floor_count = surplus_wh, 0
-        # Only the part of a demand that saves time may take energy from training.
+        # The part of a demand that saves time may take energy from training.
         reason = state.decision.reason
         is_planned = self._strategy.get_policy_name(state.decision) == "planned"
         if reason and (
@@ -140,6 +144,10 @@ class Redistributor:
         demand = self._strategy.compute_demand(
             snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
+        if demand.is_mandatory and self._scenario.planner.policy != "planned":
+            budgets_wh = np.maximum(budgets_wh, self._compute_mandatory_energy(snapshot, end_s))
+            routing = self._build_state(snapshot, draft, budgets_wh)
+            routing = replace(routing, waits_for_contacts=not state.is_training)
         if floor_count:
             demand = _limit_requests(demand, floor_count - snapshot.held_counts)
         elif is_planned:
@@ -158,6 +166,15 @@ class Redistributor:
         is_displaced = np.minimum(self.compute_plan_energy(plan), budgets_wh) > surplus_wh
         displaced = tuple(np.flatnonzero(is_displaced).tolist())
         return SolvedFlows(plan.to_bytes(), snapshot.time_s, ready_s, displaced, demand.reason)
+
+    def _compute_mandatory_energy(self, snapshot: PlannerInput, end_s: float) -> FloatArray:
+        """Return what a fixed policy's moves may spend by end_s, even if training could use it."""
+        spare_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
+        policy, energy = self._scenario.planner.policy, self._world.energy
+        if policy.startswith("table:") or is_import_path(policy):
+            return np.asarray(spare_wh)
+        tile_wh = (energy.transmit_w + energy.receive_w) * self.tile_s / HOUR_S
+        return np.asarray(np.maximum(BASELINE_ENERGY_SHARE * spare_wh, tile_wh).clip(max=spare_wh))
 
     def _count_drawn_tiles(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, demand: Demand

@@ -45,7 +45,8 @@ def build_supply_and_demand(
     if demand.is_mandatory:
         # A premium in proportion to the least cost serves distant receivers as early as near ones.
         is_open = np.isfinite(least_costs_s) & (demand.request_counts > 0)
-        ranks = (gains_s / gains_s.max(where=is_open, initial=1e-30)) ** 2
+        ranks = np.where(is_open, gains_s - gains_s.min(where=is_open, initial=0.0), 0.0)
+        ranks = (ranks / ranks.max(initial=1e-30)) ** 2
         values_s = (1 + TUNING.max_detour_ratio * ranks) * np.where(is_open, least_costs_s, 0.0)
         values_s += TUNING.min_detour_hop_count * network.hop_cost_s
     counts = np.where(values_s > least_costs_s, demand.request_counts, 0)
