@@ -99,6 +99,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 
 - [satellite-store](satellite-store.md): A satellite's durable tiles and energy account.
 - [durable-files](durable-files.md): When a durable file may be trusted or deleted.
+- [file-verification](file-verification.md): What verifies each file before it is used.
 - [tile-checksum](tile-checksum.md): The checksum of a tile.
 - [tile-references](tile-references.md): Storing initial tiles as references to their images.
 - [tensor-store](tensor-store.md): Keeping tensors outside the commit log.

@@ -21,7 +21,8 @@ So a deleted, cut, foreign or wholly overwritten file loses its tiles as before.
 as zeros, which cannot be told from an erased one. A single corrupt reference also costs its one tile, as a corrupt record does, so
 `corrupt_disk` keeps its meaning and no seed's result changes.
 
-It costs nothing without damage, and changes no format.
+A sector that no satellite has read is repaired before the final inventory (`runs/final_repair.py`). That reads all references once
+more, and is the only cost without damage. The format is unchanged.
 
 ## Test
 `tests/storage/test_tile_references.py`, with unreadable, zeroed and overwritten sectors. The earlier test, which expected the loss of

@@ -28,5 +28,11 @@ follows its computation, so it also covers damage during it. A mismatch ends the
 
 Labels, tables and weights were mapped too, and some stayed views of their files. They are now read into memory and verified there.
 
+The stored copy of a listed file is hashed whenever the user's code opens it, so each opening reads the whole file once more.
+
+## Cost
+On EuroSAT: 6 ms at the start for 29 MB, 1.4 µs for each rendered tile, and 0.2 ms for each evaluation. These are the best of three
+timings of the checks alone. [File verification](../file-verification.md) lists all other files.
+
 ## Test
 `tests/jobs/test_damaged_inputs.py`. Ten of its eleven cases of images failed before. The other one shows that the cache's labels were already copies.

@@ -37,6 +37,31 @@ ahead of its account, which no kill can leave.
 but three unscheduled faults were counted. The history had lost `Deleted` events whose deletions were durable. Real processes had
 the same bug in a window of 0.25 s.
 
+**Two more unsynced writes showed only when the power failed at random syncs** of five kinds of job, on both engines:
+
+- A release's journal record was lost while its segment stayed removed, which counted as a damaged store. The record is now synced at
+  once. Without scheduled faults that only moves a sync, since the next account used to do it.
+- A satellite that a scheduled fault stops leaves its staged tiles unsynced, and finds them when it returns. A power loss in between
+  removed them, which changed one report and the mission time of later parcels by 0.2 µs. The engines now sync that file. The first
+  guess was the lost release, and fixing that changed nothing here.
+
+Two further differences were the emulation's own: a new directory had got the inode of a wiped one, and so its old files.
+After these fixes, the failed points and their neighbours gave the undisturbed summary, as about 40 other points already had.
+
+## Cost
+Real processes sync twice for each satellite and round instead of once, and the in-process engine once, in batches.
+`examples/orbit.toml` on EuroSAT, with 1,000 tiles on each of 600 satellites and 8 rounds, ran alternately on two cores. Other work
+loaded the machine and its disk, so the noise exceeds any difference but the in-process engine's last two pairs. All twelve runs gave one model.
+
+| Engine | Before | After |
+|---|---|---|
+| `processes`, wall-clock s | 25.5, 39.5, 38.8 | 29.4, 42.0, 35.7 |
+| `processes`, CPU s | 44.6, 67.9, 66.4 | 53.4, 70.6, 63.4 |
+| `in-process`, wall-clock s | 31.0 (it filled the cache), 19.2, 15.6 | 19.0, 23.5, 17.9 |
+
+The in-process engine thus loses 2 to 4 s there, of which the first syncs of 600 stores are a part. A job with scheduled faults
+also syncs each account in turn, which was not measured. The experiment on three machines was not repeated.
+
 ## What is left
 Once a scheduled fault has damaged a satellite's disk, a later real loss of its client state is attributed to that fault, like any
 other corrupt file of that store. An in-process run of format 8 that lost power is still refused.

@@ -23,3 +23,8 @@ tagged when it is seen, not when it returns: otherwise the kill of a scheduled c
 
 The test (`tests/end_to_end/process_faults/test_launcher_faults.py`) shows the entries, but in its job the mission time was equal even before the fix. The original
 experiment with random kills on loaded cores was not repeated, so a second cause of the 2 ms is not excluded.
+
+## The experiment, repeated
+Eight runs of 24 satellites with a leader in orbit and a downlink of 4 Mbit/s were each killed eight times, at random points, by
+SIGKILL to the launcher's group. Four ran at once on four cores, beside other tests. All had exactly the model and the mission time
+of the undisturbed run. The original job was not kept, so this one only resembles it.

@@ -77,16 +77,16 @@ def test_copy_replaces_no_newer_account_and_fills_no_replaced_journal():
     assert start_store(disk, copy).account is None
 
 
-def test_account_after_a_release_syncs_that_too():
+def test_release_is_synced_at_once_instead_of_with_the_next_account():
     store = start_store(disk := MemoryDisk(Random(0)))
     records = np.zeros((1, 16), np.uint8)
     get_stored_checksums(records)[:] = compute_checksums(records, np.array([0]))
     assert store.stage_tiles(1, 0, records)
     store.sync_tiles()
-    save_accounts(store, range(2, 30))
-    store.reconcile_ownership([], 29)
-    assert disk.get_synced_bytes(JOURNAL_NAME) != disk.read_file(JOURNAL_NAME)
-    assert [save_accounts(store, [epoch]) for epoch in (30, 31)] == [1, 0]
+    save_accounts(store, range(2, 32))  # No scrub is due afterwards.
+    store.reconcile_ownership([], 31)
+    assert disk.get_synced_bytes(JOURNAL_NAME) == disk.read_file(JOURNAL_NAME)
+    assert [save_accounts(store, [epoch]) for epoch in (32, 33)] == [0, 0]
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -230,3 +230,15 @@ def test_transient_read_error_deletes_no_tile(disk):
     ):
         open_store(disk)
     assert open_store(disk).held == INITIAL_RANGES
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_power_loss_does_not_undo_a_release(seed):
+    """The tiles of a removed segment would be taken for damaged, and the others reported again."""
+    disk = MemoryDisk(Random(seed))
+    disk.replace_files(INITIAL_FILES)
+    store = open_store(disk)
+    store_tiles(store, 1, (20, 25))
+    store.reconcile_ownership([(0, 5)], 1)
+    disk.lose_power()
+    assert open_store(disk, must_verify=False).held == [(0, 5)]

@@ -74,7 +74,14 @@ def install_hooks(directory, shadow, trigger_name, trigger_count):
             fcntl.flock(lock, fcntl.LOCK_EX)
             record_sync(descriptor)
 
+    def create_directory(path, *arguments, create=os.mkdir, **options):
+        """A directory cannot be pinned, so it may get the inode of a removed one."""
+        create(path, *arguments, **options)
+        inode = os.stat(path, **options).st_ino
+        Path(shadow, f"directory-{inode}").unlink(missing_ok=True)
+
     os.fsync = os.fdatasync = sync_descriptor
+    os.mkdir = create_directory
 
 
 def _restore_directory(path, inode, shadow):

@@ -309,7 +309,7 @@ class TileStore:
         )
 
     def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
-        """The record needs no sync: if it is lost, the same rule releases the tiles again."""
+        """The record is synced. Otherwise a power loss could leave indexed tiles without a file."""
         extents = self._index.extents
         settled = merge_ranges(extent[:2] for extent in extents if extent.epoch <= base_epoch)
         if surplus := subtract_ranges(settled, owned):
@@ -318,7 +318,7 @@ class TileStore:
             self._record_event(Deleted(self._satellite, base_epoch, deleted, set_aside))
             self._index.remove_tiles(surplus)
             self.held = subtract_ranges(self.held, surplus)
-            self._append_records(TilesRemoved(surplus), must_sync=False)
+            self._append_records(TilesRemoved(surplus), must_sync=True)
             self._remove_released_segments()
 
     def _remove_released_segments(self) -> None:
@@ -492,6 +492,13 @@ class TileStore:
             self._record_event(
                 Stored(self._satellite, staged.epoch, staged.ranges, byte_count, staged.segment)
             )
+
+    def sync_staged_file(self) -> None:
+        """Make the staged tiles durable, but leave them out of the index."""
+        if self._staged and self._staged.ranges:
+            with contextlib.suppress(OSError):
+                self.disk.sync_file(get_segment_name(self._staged.segment))
+                self.disk.sync_directory()
 
     def _sync_segment(self, added: SegmentAdded | None, buffer: TransferBuffer | None) -> bool:
         """Return whether added and buffer are durable and current."""

@@ -15,6 +15,7 @@ CASES = {
     "moves": (STATEFUL, []),
     "faults": (STATEFUL, ["10,wipe_disk,sat0,", "40,stale_disk,sat2,30", "50,crash,sat4,40"]),
     "orbit": (ORBIT_SETTINGS | STATEFUL | {"training.horizon_s": 120}, []),
+    "crash": (ORBIT_SETTINGS | STATEFUL, ["40,crash,leader,30"]),
 }
 """By name, the settings and the rows of the fault schedule."""
 
@@ -49,6 +50,13 @@ def test_power_loss_changes_no_result(build_case, tmp_path, engine, name, sync_c
     (arguments, expected), directory = build_case(name), tmp_path / "run"
     arguments = [*arguments, directory, "--engine", engine]
     run_until_power_loss(directory, "client-state", sync_count, *arguments)
+    assert_same_result(directory, expected)
+
+
+def test_power_loss_keeps_the_tiles_that_a_crashed_satellite_had_staged(build_case, tmp_path):
+    """The power fails after the crash of satellite 0, and before its restart."""
+    (arguments, expected), directory = build_case("crash"), tmp_path / "run"
+    run_until_power_loss(directory, ".checkpoint", 4, *arguments, directory, "--engine=in-process")
     assert_same_result(directory, expected)
 
 

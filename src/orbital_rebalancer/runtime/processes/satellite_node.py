@@ -13,7 +13,7 @@ from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteEnvironment, SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
-from orbital_rebalancer.protocol.effects import Effect
+from orbital_rebalancer.protocol.effects import Effect, SyncTiles
 from orbital_rebalancer.protocol.fedbuff.satellite import build_satellite_machine
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT
@@ -140,7 +140,11 @@ class SatelliteNode:
         if self._gate is None:
             return True
         self._disk.is_full = self._gate.is_disk_full(effect)
-        return self._gate.admit_effect(effect)
+        is_admitted = self._gate.admit_effect(effect)
+        if not is_admitted and isinstance(effect, SyncTiles):
+            # The satellite finds these tiles after its fault, so a power loss must not remove them.
+            self._store.sync_staged_file()
+        return is_admitted
 
     def verify_store(self) -> None:
         """Record any change or damage of the directory since the last plan."""
