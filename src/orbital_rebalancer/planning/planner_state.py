@@ -71,6 +71,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """The missing tiles when a leader last returned its lease for them."""
     next_request_s: float | msgspec.UnsetType = msgspec.UNSET
     """When it may return its lease again for the same requested_tile_count."""
+    restoration_hop_counts: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
+    """By satellite, the TILES hops of restorations for which a round's plans had no rows."""
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""

@@ -5,6 +5,7 @@ import time
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
@@ -13,7 +14,8 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.forecast.snapshots import apply_transfers
 from orbital_rebalancer.planning.leadership.lease_planner import needs_restoration
-from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
+from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows, decode_state
+from orbital_rebalancer.planning.restoration_planner import count_satellite_hops
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.plan_energy import (
     compute_plan_energy,
@@ -241,6 +243,8 @@ class Redistributor:
         self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
     ) -> PackedTransfers:
         """Fit the plan into the draft. Restorations get the surplus energy and little more."""
+        if not snapshot.missing_counts.any():
+            state.restoration_hop_counts = UNSET
         is_continuing = snapshot.open_transfers.is_incomplete.any()
         if plan.is_empty and not snapshot.missing_counts.any() and not is_continuing:
             return PackedTransfers(plan)
@@ -262,7 +266,33 @@ class Redistributor:
         routing = self._build_state(snapshot, draft, budgets_wh)
         if missing_count and self._scenario.training.energy_budget_wh:
             routing = self._limit_restorations(routing, plan, snapshot, state, draft)
-        return self.router.pack(plan, routing)
+        packed = self.router.pack(plan, routing)
+        self._note_dropped_restorations(snapshot, state, draft, packed)
+        return packed
+
+    def _note_dropped_restorations(
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        draft: RoundDraft,
+        packed: PackedTransfers,
+    ) -> None:
+        """If the plans of draft have rows for none of the restorations, let later ones add them."""
+        count = self._world.satellite_count
+        indices = np.flatnonzero(packed.transfers["source"] >= count)
+        if not len(indices) or len(draft.build_schedule(snapshot, packed).transfers) > indices[0]:
+            return
+        hops = packed.hops[np.isin(packed.hops["transfer"], indices)]
+        counts = np.maximum(count_satellite_hops(hops, count), self._get_restoration_hops(state))
+        state.restoration_hop_counts = {
+            int(node): int(counts[node]) for node in counts.nonzero()[0]
+        }
+
+    def _get_restoration_hops(self, state: PlannerState) -> IntArray:
+        counts = np.zeros(self._world.satellite_count, np.int64)
+        for satellite, count in (state.restoration_hop_counts or {}).items():
+            counts[satellite] = count
+        return counts
 
     def _limit_restorations(
         self,
@@ -303,7 +333,9 @@ class Redistributor:
         paths += snapshot.open_transfers.routes.values()
         last_s = float(snapshot.open_transfers.hops["end_s"].max(initial=snapshot.time_s))
         rows = get_contact_rows(self._world, paths, max(plan.look_ahead_end_s, last_s))
-        counts = np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
+        counts = count_satellite_hops(rows, count)
+        if snapshot.leader is None and snapshot.missing_counts.any():
+            counts += self._get_restoration_hops(decode_state(snapshot))
         return TransferReservation(energy_wh, counts, plan.bottlenecks)
 
     def compute_plan_energy(self, plan: FlowPlan) -> FloatArray:

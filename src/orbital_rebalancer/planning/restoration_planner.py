@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -31,6 +31,8 @@ SPENDABLE_ENERGY_SHARE = 0.9
 """The rest of the margin above the reserve keeps a satellite in the next forest."""
 RESERVED_HOP_COUNT = 8
 """Plans reserve rows for this many hops per satellite and class with missing tiles."""
+MAX_REDRAFT_COUNT = 3
+"""Larger plans take link time, so the router may choose other relays than they have rows for."""
 MIN_EPOCH_S = 30.0
 MAX_EPOCH_S = 150.0
 
@@ -62,13 +64,21 @@ def build_transfer_epoch(
     """
     draft, packed = pack(hop_counts)
     schedule = draft.build_schedule(snapshot, packed)
-    if len(schedule.transfers) < len(packed.transfers):
-        ends, count = np.append(packed.hops["source"], packed.hops["target"]), len(hop_counts)
-        larger, packed = pack(np.maximum(hop_counts, np.bincount(ends, minlength=count)[:count]))
+    for _ in range(MAX_REDRAFT_COUNT):
+        if len(schedule.transfers) >= len(packed.transfers):
+            break
+        hop_counts = np.maximum(hop_counts, count_satellite_hops(packed.hops, len(hop_counts)))
+        larger, packed = pack(hop_counts)
         retry = larger.build_schedule(snapshot, packed)
         if _sum_tile_bits(retry) > _sum_tile_bits(schedule):
             return retry, larger
     return schedule, draft
+
+
+def count_satellite_hops(hops: RecordArray, satellite_count: int) -> IntArray:
+    """Return how many of hops each satellite sends or receives."""
+    ends = np.append(hops["source"], hops["target"])
+    return np.bincount(ends, minlength=satellite_count)[:satellite_count]
 
 
 def _sum_tile_bits(schedule: Schedule) -> float:
