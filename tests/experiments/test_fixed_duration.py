@@ -85,7 +85,7 @@ def test_compare_at_times_runs_until_the_last_and_is_reported(tmp_path):
     assert comparison["accuracies"][-1]["test_accuracy"] == pytest.approx(sum(expected) / 2)
     run_command("report", tmp_path)
     page = (tmp_path / "report.html").read_text()
-    assert "Best final model" in page
+    assert "Best model at 12" in page
     assert comparison["conclusion"].splitlines()[-1].split(": ")[1].split(". ")[0] in page
     assert "missed" not in page.split("<body")[1].split("<table")[0]
 
@@ -106,11 +106,11 @@ def test_interval_equals_a_paired_t_test_of_the_accuracies_at_that_time(tmp_path
         for seed, accuracy in enumerate(values[policy])
     ]
     results.append(build_result(tmp_path, "a", 9, 1.0, "violated"))
-    (reference, row), winners, _ = compare_accuracies(results[::-1], ["a", "b"], 50)
+    (reference, row), (winners, *_) = compare_accuracies(results[::-1], ["a", "b"], 50)
     expected = stats.ttest_rel(values["b"], values["a"]).confidence_interval(0.95)
     assert (row["difference_low"], row["difference_high"]) == pytest.approx(tuple(expected))
     assert (winners, reference["test_accuracy"]) == (["b"], pytest.approx(0.55))
-    assert compare_accuracies(results, ["a", "b"], 49)[2].startswith("A tie")
+    assert compare_accuracies(results, ["a", "b"], 49)[1].headline.startswith("A tie")
 
 
 def test_speedup_counts_from_when_the_reference_keeps_the_other_accuracy(tmp_path):

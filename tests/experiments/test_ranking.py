@@ -1,6 +1,14 @@
 import pytest
 
-from orbital_rebalancer.experiments.ranking import rank_accuracies, rank_comparison, rank_sweep
+from orbital_rebalancer.experiments.accuracy_table import compare_accuracies
+from orbital_rebalancer.experiments.grid import Cell, CellResult
+from orbital_rebalancer.experiments.ranking import (
+    rank_accuracies,
+    rank_comparison,
+    rank_settings,
+    rank_sweep,
+)
+from orbital_rebalancer.scenario.schema import Scenario
 
 
 def build_rows(name, times_s, target_accuracy=0.8):
@@ -63,3 +71,56 @@ def test_equal_differences_of_accuracy_claim_no_confidence_interval():
     ranking = rank_accuracies({"a": {1: 0.5625, 2: 0.4}, "b": {1: 0.5, 2: 0.3375}})
     assert ranking.headline == "a wins on these seeds."
     assert "95%" not in ranking.explanation
+
+
+@pytest.mark.parametrize("kind", ["comparison", "sweep"])
+@pytest.mark.parametrize(
+    ("accuracies", "winners", "explanation"),
+    [
+        (
+            {"a": [0.9, 0.91, None], "b": [0.5, 0.4, 0.5]},
+            ["b"],
+            "a was infeasible on 1 of 3 seeds.",
+        ),
+        ({"a": [0.5, 0.4], "b": [0.9, 0.81], "c": [None, None]}, ["b"], "c was infeasible on 2 of"),
+        ({"a": [0.9, None], "b": [None, 0.5]}, ["a", "b"], "b was infeasible on 1 of 2 seeds."),
+    ],
+)
+def test_infeasible_run_counts_against_its_name(kind, accuracies, winners, explanation, tmp_path):
+    results, settings = [], {name: [] for name in accuracies}
+    for name, values in accuracies.items():
+        for seed, accuracy in enumerate(values):
+            status = "infeasible" if accuracy is None else "reached"
+            summary = {"objective": "accuracy", "test_accuracy": accuracy} if accuracy else {}
+            settings[name].append({"seed": seed, "status": status} | summary)
+            (directory := tmp_path / f"{name}{seed}").mkdir()
+            table = f"mission_time_s,test_accuracy\n0,0.1\n5,{accuracy}\n"
+            (directory / "best_versions.csv").write_text(table)
+            cell = Cell({"policy": name, "seed": seed}, Scenario())
+            results.append(CellResult(cell, directory, status, summary))
+    if kind == "sweep":
+        ranking = rank_settings(settings)
+    else:
+        rows, ranking = compare_accuracies(results, list(accuracies), 10)
+        assert [row["policy"] for row in rows if row["is_winner"]] == winners
+    assert ranking.winners == winners
+    assert explanation in ranking.explanation
+
+
+def test_ranking_counts_the_seeds_that_it_omits():
+    rows = build_rows("a", [1, 2, 3]) + build_rows("b", [9, 9, 9])
+    rows[0]["status"] = "failed"
+    assert "omits 1 of 3 seeds" in rank_comparison(rows).explanation
+
+
+def test_explanation_describes_the_undecided_pair_and_not_the_identical_one():
+    accuracies = {"a": {0: 0.6, 1: 0.7}, "b": {0: 0.6, 1: 0.7}, "c": {0: 0.65, 1: 0.5}}
+    times_s = {"a": [10, 20], "b": [10, 20], "c": [9, 40]}
+    rows = [row for name in times_s for row in build_rows(name, times_s[name])]
+    for ranking, prefix in (
+        (rank_accuracies(accuracies), "The test accuracy of c is 7.50 points below"),
+        (rank_comparison(rows), "c took 1.34 times as long"),
+    ):
+        assert ranking.headline == "Undecided between a, b and c."
+        assert ranking.explanation.startswith(prefix)
+        assert ranking.explanation.endswith("a and b have the same result on every seed.")

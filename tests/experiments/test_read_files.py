@@ -1,5 +1,8 @@
 """A run is reused only while the files and variables that its code read are unchanged."""
 
+import glob
+import importlib.metadata
+import importlib.util
 import os
 import shutil
 import sys
@@ -51,6 +54,37 @@ def test_file_counts_in_every_mode_that_reads(read):
     assert is_unchanged()
     Path("floor.txt").write_text("7")
     assert not is_unchanged()
+
+
+@pytest.mark.parametrize(
+    "list_images",
+    [
+        lambda: list(Path("images").glob("*/*.jpg")),
+        lambda: glob.glob("images/**", recursive=True),
+        lambda: list(os.walk(".")),
+        lambda: os.listdir(b"images/forest"),
+    ],
+)
+def test_names_in_a_listed_directory_count(list_images):
+    Path("images/forest").mkdir(parents=True)
+    is_unchanged = record_reads(list_images)
+    assert is_unchanged()
+    Path("images/forest/1.jpg").touch()
+    assert not is_unchanged()
+
+
+def test_listing_of_imports_the_grid_and_temporary_directories_does_not_count():
+    scenario, grid_directory = load_project(), Path("grid").absolute()
+    (run_directory := grid_directory / "runs/run").mkdir(parents=True)
+    sys.path.insert(0, os.getcwd())
+    with read_files.record_read_files(scenario, run_directory, grid_directory) as hashes:
+        importlib.invalidate_caches()
+        importlib.util.find_spec("absent_module")
+        list(importlib.metadata.distributions(name="absent-distribution"))
+        list(os.walk("grid"))
+        with tempfile.TemporaryDirectory() as directory:
+            os.listdir(directory)
+    assert [path for path in hashes if path == directory or os.path.isdir(path)] == []
 
 
 def test_file_in_shared_memory_counts():

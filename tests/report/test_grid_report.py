@@ -1,13 +1,27 @@
 import json
+import re
 import shutil
 
 import pandas
 import pytest
-from support.commands import QUICK_OPTIONS, run_command
+from support.commands import QUICK_OPTIONS, TEST_SCENARIO_PATH, run_command, run_json_command
 
 from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.results.status import read_status
 
 pytestmark = pytest.mark.processes
+
+FIXED_VARIANTS = """
+[variants.long]
+training = { algorithm = "fedavg", objective = "accuracy", horizon_s = 40 }
+
+[variants.slow]  # One round takes 20 s.
+planner.policy = "none"
+training.algorithm = "fedavg"
+training.aggregator = "ground"
+training.samples_per_round = 200
+training.tiles_per_s = 10
+"""
 
 
 def test_comparison_exports_the_measured_results(comparison):
@@ -60,3 +74,71 @@ def test_comparison_of_recall_targets_has_no_winner(tmp_path):
     process = run_command("compare", path, *QUICK_OPTIONS, *options, "--output", tmp_path / "grid")
     assert "different targets" in process.stdout
     assert "The settings have different targets." in write_report(tmp_path / "grid").read_text()
+
+
+def compare_at_times(directory, times):
+    path = directory.with_suffix(".toml")
+    path.write_text(TEST_SCENARIO_PATH.read_text() + FIXED_VARIANTS)
+    options = "--policies=none,long,slow", "--seeds=1", "--set=data.tiles_per_satellite=200"
+    return run_json_command("compare", path, *options, "--times", times, "--output", directory)
+
+
+@pytest.fixture(scope="module")
+def fixed_comparison(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("fixed") / "grid"
+    return directory, compare_at_times(directory, "3s,6s")
+
+
+@pytest.mark.parametrize("has_tables", [True, False])
+def test_report_ranks_at_the_compared_time(fixed_comparison, has_tables, tmp_path):
+    directory, comparison = (
+        shutil.copytree(fixed_comparison[0], tmp_path / "a"),
+        fixed_comparison[1],
+    )
+    if not has_tables:
+        (directory / "comparison.json").unlink()
+    page = write_report(directory).read_text()
+    text = " ".join(re.sub("<[^>]*>", " ", page).split())
+    assert comparison["conclusion"].splitlines()[-1].partition(": ")[2] in text
+    for row in comparison["accuracies"][-3:]:
+        assert f"{row['policy']} {row['test_accuracy']:.1%} test accuracy at 6" in text
+    assert "Some runs continue after 6" in text
+    assert "The column speedup says" in text
+
+
+def test_run_without_a_version_is_missed_and_named_with_its_classes(fixed_comparison):
+    directory, comparison = fixed_comparison
+    run = comparison["runs"][-1]
+    assert (run["round_count"], run["status"]) == (0, "missed")
+    class_name = run["zero_recall_classes"].split(";")[0]
+    page = write_report(directory).read_text()
+    for text in (str(comparison["warnings"]), str(read_status(directory)["warnings"]), page):
+        assert "policy = slow: 1 of 1 runs delivered no trained version" in text
+        assert re.search(
+            f"policy = slow: the test recall is 0 for the class(es)? {class_name}", text
+        )
+
+
+def test_repetition_archives_lost_rows_and_stale_figures(fixed_comparison, tmp_path):
+    directory = shutil.copytree(fixed_comparison[0], tmp_path / "grid")
+    export_directory = directory / "report-files"
+    write_report(directory, figure_format="pdf")
+    write_report(directory, figure_format="svg")
+    figure_names = {path.name for path in export_directory.glob("*.pdf")}
+    assert "accuracies.pdf" in figure_names
+    (export_directory / "notes.csv").write_text("a,b\n")
+    compare_at_times(directory, "2s,3s,6s")
+    assert not list(directory.glob("previous-*"))
+    table = (directory / "accuracies.csv").read_bytes()
+    compare_at_times(directory, "4s,6s")
+    assert (directory / "previous-1/accuracies.csv").read_bytes() == table
+    write_report(directory, figure_format="svg")
+    assert {path.name for path in export_directory.glob("previous-1/*")} == figure_names
+    assert not list(export_directory.glob("*.pdf"))
+    assert (export_directory / "notes.csv").exists()
+
+
+def test_sweep_over_fixed_durations_has_no_winner(tmp_path):
+    options = "--set=training.objective=accuracy", "--vary=training.horizon_s=0.01,5"
+    run_command("sweep", *QUICK_OPTIONS[2:], *options, "--output", tmp_path)
+    assert "The settings have different horizons." in write_report(tmp_path).read_text()

@@ -30,6 +30,7 @@ from orbital_rebalancer.cli.output import (
     print_table,
     print_warnings,
 )
+from orbital_rebalancer.results.objective import has_only_initial_model
 
 if TYPE_CHECKING:
     from orbital_rebalancer.experiments.grid import CellResult, GridOptions
@@ -257,6 +258,8 @@ def _describe_result(result: "CellResult") -> str:
         if result.cell.scenario.training.has_fixed_duration:
             status = "reached the horizon"
             detail = f"test accuracy {result.summary['test_accuracy']:.3f}"
+    elif result.status == "missed" and has_only_initial_model(result.summary):
+        detail = f"no trained version: {detail}"
     elif (
         time_s := result.summary.get("predicted_mission_time_s")
     ) and result.status == "predicted":
@@ -300,7 +303,7 @@ def _print_accuracies(comparison: dict[str, Any]) -> None:
         "Each accuracy is that of the model with the best validation accuracy until then.\n"
         f"A difference is the row's accuracy minus that of {comparison['reference']} on the same "
         f"seeds.\nA speedup is how many times sooner {comparison['reference']} had the row's "
-        "accuracy."
+        "accuracy, so it is high for a weak policy."
     )
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import CellResult
 from orbital_rebalancer.experiments.grid_table import Row
-from orbital_rebalancer.experiments.ranking import rank_accuracies
+from orbital_rebalancer.experiments.ranking import Ranking, rank_accuracies
 from orbital_rebalancer.experiments.statistics import Mean, compute_geometric_mean, compute_mean
 from orbital_rebalancer.results.best_versions import find_lasting_time, read_test_accuracy
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -70,17 +70,20 @@ def _measure_speedup(pairs: Sequence[tuple[Path, Path, float]], time_s: float) -
 
 def compare_accuracies(
     results: Sequence[CellResult], names: Sequence[str], time_s: float
-) -> tuple[list[Row], list[str], str]:
-    """Return one row per name, the winners and the conclusion. names[0] is the reference."""
+) -> tuple[list[Row], Ranking]:
+    """Return one row per name, and the ranking at time_s. names[0] is the reference."""
     accuracies: dict[str, dict[int, float]] = {name: {} for name in names}
+    infeasible_seeds: dict[str, dict[int, None]] = {name: {} for name in names}
     directories: dict[tuple[str, int], Path] = {}
     for result in results:
+        name, seed = result.cell.labels["policy"], result.cell.labels["seed"]
         if result.status in EVALUATED_STATUSES:
-            labels = result.cell.labels
-            directories[labels["policy"], labels["seed"]] = result.directory
-            accuracy = read_test_accuracy(result.directory, time_s)
-            accuracies[labels["policy"]][labels["seed"]] = accuracy
-    ranking, reference, rows = rank_accuracies(accuracies), accuracies[names[0]], []
+            directories[name, seed] = result.directory
+            accuracies[name][seed] = read_test_accuracy(result.directory, time_s)
+        elif result.status == "infeasible":
+            infeasible_seeds[name][seed] = None
+    ranking = rank_accuracies({name: accuracies[name] | infeasible_seeds[name] for name in names})
+    reference, rows = accuracies[names[0]], []
     for name, values in accuracies.items():
         differences = [values[seed] - reference[seed] for seed in values if seed in reference]
         mean = compute_mean(list(values.values()), (0, 1))
@@ -109,4 +112,4 @@ def compare_accuracies(
                 "is_winner": name in ranking.winners,
             }
         )
-    return rows, ranking.winners, f"{ranking.headline} {ranking.explanation}"
+    return rows, ranking

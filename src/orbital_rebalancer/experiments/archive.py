@@ -28,6 +28,15 @@ def lock_grid(directory: Path) -> AbstractContextManager[None]:
     return lock_file(get_grid_lock_path(directory))
 
 
+def create_archive_directory(directory: Path) -> Path:
+    """Create and return directory/previous-N, with the lowest unused N."""
+    for number in itertools.count(1):
+        with suppress(FileExistsError):
+            (archive := directory / f"previous-{number}").mkdir()
+            break
+    return archive
+
+
 def archive_results(
     directory: Path,
     table_names: Sequence[str],
@@ -41,10 +50,7 @@ def archive_results(
     tables = [path for name in table_names if (path := directory / name).exists()]
     if not (outdated_runs or (tables and loses_rows) or any(map(has_user_content, tables))):
         return
-    for number in itertools.count(1):
-        with suppress(FileExistsError):
-            (archive := directory / f"previous-{number}").mkdir()
-            break
+    archive = create_archive_directory(directory)
     with suppress(FileNotFoundError):  # The merged runs of shards have no manifest.
         shutil.copy(directory / MANIFEST_FILE, archive)
     for path in (*tables, *outdated_runs):

@@ -25,7 +25,7 @@ from orbital_rebalancer.jobs.output_files import write_result
 from orbital_rebalancer.jobs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.results.best_versions import BEST_VERSIONS_FILE
-from orbital_rebalancer.results.objective import is_successful
+from orbital_rebalancer.results.objective import has_only_initial_model, is_successful
 from orbital_rebalancer.results.status import get_cell_lock_path, is_cell_resumed
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
@@ -151,7 +151,7 @@ def _run_and_check(scenario: Scenario, directory: Path, engine: Engine | None) -
     variables, roots = dict(os.environ), list_roots(scenario)  # The run may change them.
     import_path = list(sys.path)
     try:
-        with record_read_files(scenario, directory) as read_files:
+        with record_read_files(scenario, directory, directory.parents[1]) as read_files:
             inputs = load_inputs(scenario)
             summary = run_scenario(inputs, directory, engine=engine or choose_engine(inputs))
     except InfeasibleError as error:  # An infeasible job has a summary, so the cluster stalled.
@@ -159,7 +159,9 @@ def _run_and_check(scenario: Scenario, directory: Path, engine: Engine | None) -
     finally:
         sys.path[:] = import_path  # The fingerprint covers no directory that user code adds.
     check = build_check_report(directory)
-    status = "reached" if is_successful(summary) else "missed"
+    status = (
+        "reached" if is_successful(summary) and not has_only_initial_model(summary) else "missed"
+    )
     if check["violations"]:
         status = "violated"
     elif fault_count := summary["unscheduled_fault_count"]:

@@ -1,6 +1,7 @@
 """Paired runs of policies, variants or algorithms, with ratios and confidence intervals."""
 
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -15,6 +16,7 @@ from orbital_rebalancer.experiments.archive import (
     RATIOS_FILE,
     RESULTS_FILE,
     TABLE_NAMES,
+    archive_results,
     lock_grid,
 )
 from orbital_rebalancer.experiments.grid import (
@@ -39,8 +41,8 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     find_time_to_accuracy,
 )
-from orbital_rebalancer.jobs.output_files import write_output
-from orbital_rebalancer.jobs.outputs import FORMAT_VERSION, format_json
+from orbital_rebalancer.jobs.output_files import has_user_content, write_output
+from orbital_rebalancer.jobs.outputs import FORMAT_VERSION, format_json, read_json
 from orbital_rebalancer.results.class_recalls import list_zero_recall_classes
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
@@ -105,9 +107,9 @@ def run_comparison(
     rows = [build_result_row(result) for result in results]
     ratios, accuracy_rows, conclusions = [], [], []
     for time_s in times_s:
-        time_rows, winners, conclusion = compare_accuracies(results, names, time_s)
+        time_rows, (winners, *texts) = compare_accuracies(results, names, time_s)
         accuracy_rows += time_rows
-        conclusions.append(f"At {time_s:,.0f} s{format_hours(time_s)}: {conclusion}")
+        conclusions.append(f"At {time_s:,.0f} s{format_hours(time_s)}: {' '.join(texts)}")
     if not times_s:
         ratios = [
             row
@@ -132,6 +134,7 @@ def run_comparison(
         "runs": rows,
     }
     with lock_grid(directory):
+        archive_results(directory, TABLE_NAMES, (), _loses_rows(directory, comparison))
         write_manifest("comparison", directory, results, TABLE_NAMES)
         write_rows(directory / RESULTS_FILE, rows)
         write_rows(
@@ -140,6 +143,22 @@ def run_comparison(
         with write_output(directory / COMPARISON_FILE) as temporary_path:
             temporary_path.write_text(format_json(comparison), encoding="utf-8")
     return comparison
+
+
+def _loses_rows(directory: Path, comparison: dict[str, Any]) -> bool:
+    """Whether the stored ratios or accuracies may have a row that comparison lacks."""
+    path = directory / COMPARISON_FILE
+    if not path.is_file() or not path.stat().st_size or has_user_content(path):
+        return True
+    return not _list_row_keys(read_json(path)) <= _list_row_keys(comparison)
+
+
+def _list_row_keys(comparison: dict[str, Any]) -> set[tuple[Any, ...]]:
+    return {
+        (table_name, comparison["reference"], row["policy"], row[column])
+        for table_name, column in (("ratios", "accuracy"), ("accuracies", "mission_time_s"))
+        for row in comparison.get(table_name, ())
+    }
 
 
 def compute_ratios(

@@ -1,7 +1,7 @@
 """Names the winner of a comparison, or says that it is a tie or undecided."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -37,7 +37,12 @@ class Ranking(NamedTuple):
     explanation: str
 
 
+SeedValues = Mapping[str, Mapping[int, float | None]]
+"""The result of each name on each seed. None marks a run that counts against its name."""
+
 DIFFERENT_TARGETS_RANKING = Ranking([], "No winner.", "The settings have different targets.")
+DIFFERENT_HORIZONS_RANKING = Ranking([], "No winner.", "The settings have different horizons.")
+_ONE_SEED_TEXT = "One seed gives no confidence interval, and others may change the order."
 _UNPAIRED_RANKING = Ranking([], "No winner.", "There are no paired runs to compare.")
 
 
@@ -79,59 +84,78 @@ def rank_sweep(rows: Sequence[Row], axes: Sequence[str]) -> dict[str, Ranking]:
 
 
 def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
-    """Rank the named groups of runs, on the seeds for which every group has a valid run.
+    """Rank the named groups of runs by their times, or with a fixed duration by their accuracies.
 
-    Fewer missed targets win. Among equals, the lowest geometric mean on the seeds that none of
-    them missed wins. It ties with a name whose time is equal on every seed, and the result is
-    undecided if the paired confidence interval of another name includes a ratio of 1.
-    Jobs with a fixed duration are ranked by the test accuracy of their models instead.
+    The lowest geometric mean of the times wins. It ties with a name whose time is equal on every
+    seed, and the result is undecided if the paired confidence interval of another name includes
+    a ratio of 1.
     """
-    finished = {
-        name: [row for row in rows if row.get("test_accuracy") is not None]
-        for name, rows in settings.items()
+    durations = {
+        has_fixed_duration(row)
+        for rows in settings.values()
+        for row in rows
+        if row.get("test_accuracy") is not None
     }
-    durations = {has_fixed_duration(row) for rows in finished.values() for row in rows}
     if len(durations) > 1:
         return Ranking([], "No winner.", "The settings have different objectives.")
-    if any(durations):
-        return rank_accuracies(
-            {
-                name: {
-                    row["seed"]: row["test_accuracy"]
-                    for row in rows
-                    if row["status"] in COUNTED_STATUSES
-                }
-                for name, rows in finished.items()
-            }
-        )
-    times = {
-        name: {
-            row["seed"]: Measurement(row.get("mission_time_s", 0.0), row["status"] != "reached")
-            for row in rows
-            if row["status"] in COUNTED_STATUSES
-        }
+
+    def get_value(row: Row) -> float | None:
+        if any(durations):
+            return row.get("test_accuracy")
+        return row["mission_time_s"] if row["status"] == "reached" else None
+
+    values = {
+        name: {row["seed"]: get_value(row) for row in rows if row["status"] in COUNTED_STATUSES}
         for name, rows in settings.items()
     }
-    seeds: set[int] = set.intersection(*map(set, times.values()))
-    if len(times) < 2 or not seeds:
+    if any(durations):
+        return rank_accuracies(values)
+    return _rank_seed_values(values, _rank_times, "missed the target", "No run reached the target.")
+
+
+def rank_accuracies(accuracies: SeedValues) -> Ranking:
+    """Rank test accuracies, in which None marks an infeasible run. Ties are as for times."""
+    return _rank_seed_values(accuracies, _rank_means, "was infeasible", "No run was feasible.")
+
+
+def _rank_seed_values(
+    values: SeedValues,
+    rank_values: Callable[[Mapping[str, list[float]]], Ranking],
+    miss_predicate: str,
+    all_missed_text: str,
+) -> Ranking:
+    """Rank the names on the seeds that all of them have. A miss is a value of None.
+
+    The fewest misses win. rank_values decides among equals, on the seeds that none of them missed.
+    """
+    seeds: set[int] = set.intersection(*map(set, values.values()))
+    if len(values) < 2 or not seeds:
         return _UNPAIRED_RANKING
-    misses = {name: sum(times[name][seed].is_missed for seed in seeds) for name in times}
+    misses = {name: sum(values[name][seed] is None for seed in seeds) for name in values}
     if min(misses.values()) == len(seeds):
-        return Ranking([], "No winner.", "No run reached the target.")
-    names = [name for name in times if misses[name] == min(misses.values())]
-    miss_text = "".join(
-        f" {name} missed the target on {count} of {len(seeds)} seeds."
+        return Ranking([], "No winner.", all_missed_text)
+    names = [name for name in values if misses[name] == min(misses.values())]
+    notes = [
+        f"{name} {miss_predicate} on {count} of {len(seeds)} seeds."
         for name, count in misses.items()
         if count
-    )
+    ]
+    if omitted_count := len(set().union(*values.values()) - seeds):
+        notes.append(
+            f"The ranking omits {omitted_count} of {omitted_count + len(seeds)} seeds, on which "
+            "a run is unfinished or failed the check."
+        )
+    paired: dict[str, list[float]] = {name: [] for name in names}
+    for seed in sorted(seeds):
+        by_name = {name: value for name in names if (value := values[name][seed]) is not None}
+        for name in names if len(by_name) == len(names) else ():
+            paired[name].append(by_name[name])
     if len(names) == 1:
-        return Ranking(names, f"{names[0]} wins.", miss_text.strip())
-    seeds = {seed for seed in seeds if not any(times[name][seed].is_missed for name in names)}
-    if not seeds:
-        return Ranking(names, f"Undecided between {_join_names(names)}.", miss_text.strip())
-    times_s = {name: [times[name][seed].time_s for seed in sorted(seeds)] for name in names}
-    ranking = _rank_times(times_s)
-    return ranking._replace(explanation=ranking.explanation + miss_text)
+        return Ranking(names, f"{names[0]} wins.", " ".join(notes))
+    if not paired[names[0]]:
+        return Ranking(names, f"Undecided between {_join_names(names)}.", " ".join(notes))
+    ranking = rank_values(paired)
+    return ranking._replace(explanation=" ".join([ranking.explanation, *notes]))
 
 
 def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
@@ -151,8 +175,7 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
         for name, ratio in ratios.items()
         if times_s[name] == times_s[best] or (ratio.low is not None and ratio.low <= 1)
     ]
-    runner_up = (tied or others)[0]
-    ratio = ratios[runner_up]
+    ratio = ratios[runner_up := _select_runner_up(times_s, best, tied or others)]
     digit_count = 5 if 1 < (ratio.value or 1) < 1.005 else 2  # A difference must not print as 1.00.
     text = f"{runner_up} took {ratio.value:.{digit_count}f} times as long as {best}"
     interval = None
@@ -161,12 +184,7 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
     return _build_ranking(times_s, best, tied, text, interval)
 
 
-def rank_accuracies(accuracies: Mapping[str, Mapping[int, float]]) -> Ranking:
-    """Rank each name's test accuracies, on the seeds that all names have. Ties are as for times."""
-    seeds = sorted(set.intersection(*map(set, accuracies.values())))
-    if len(accuracies) < 2 or not seeds:
-        return _UNPAIRED_RANKING
-    values = {name: [by_seed[seed] for seed in seeds] for name, by_seed in accuracies.items()}
+def _rank_means(values: Mapping[str, list[float]]) -> Ranking:
     best, *others = sorted(values, key=lambda name: -sum(values[name]))
     gaps = {
         name: compute_mean(
@@ -180,7 +198,7 @@ def rank_accuracies(accuracies: Mapping[str, Mapping[int, float]]) -> Ranking:
         for name, gap in gaps.items()
         if values[name] == values[best] or (gap.low is not None and gap.low <= 0)
     ]
-    gap = gaps[runner_up := (tied or others)[0]]
+    gap = gaps[runner_up := _select_runner_up(values, best, tied or others)]
     text = f"The test accuracy of {runner_up} is {gap.value:.2f} points below that of {best}"
     interval = None if gap.low is None else f"{gap.low:.2f} to {gap.high:.2f}"
     if not tied and gap.low is not None and math.isclose(gap.low, gap.value or 0):
@@ -190,20 +208,31 @@ def rank_accuracies(accuracies: Mapping[str, Mapping[int, float]]) -> Ranking:
     return _build_ranking(values, best, tied, text, interval)
 
 
+def _select_runner_up(values: Mapping[str, list[float]], best: str, names: list[str]) -> str:
+    """Return the first of names whose values differ from those of best, or else the first."""
+    return min(names, key=lambda name: values[name] == values[best])
+
+
 def _build_ranking(
     values: Mapping[str, list[float]], best: str, tied: list[str], text: str, interval: str | None
 ) -> Ranking:
     """text compares best with the runner-up, and interval belongs to its figure."""
+    equal_names = [best, *(name for name in tied if values[name] == values[best])]
+    equal_text = f"{_join_names(equal_names)} have the same result on every seed."
+    if tied and equal_names[1:] == tied:
+        equal_text += "" if interval else f" {_ONE_SEED_TEXT}"
+        return Ranking(equal_names, f"A tie between {_join_names(equal_names)}.", equal_text)
     if interval is None:
-        text += ". One seed gives no confidence interval, and others may change the order."
+        text += f". {_ONE_SEED_TEXT}"
         headline = f"{best} wins on this seed."
     else:
         text += f" ({CONFIDENCE:.0%} interval: {interval})."
         headline = f"{best} wins."
     if tied:
-        is_equal = all(values[name] == values[best] for name in tied)
-        headline = f"{'A tie' if is_equal else 'Undecided'} between {_join_names([best, *tied])}."
-        text += "" if is_equal else " More seeds may decide it."
+        headline = f"Undecided between {_join_names([best, *tied])}."
+        text += " More seeds may decide it."
+    if equal_names[1:]:
+        text += f" {equal_text}"
     return Ranking([best, *tied], headline, text)
 
 

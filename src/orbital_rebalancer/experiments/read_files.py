@@ -1,4 +1,4 @@
-"""Records what the user's code reads in a run: files, dynamic imports and environment variables.
+"""Records what the user's code reads in a run: files, directories, imports and variables.
 
 A fingerprint cannot know them in advance, so a cached result is valid only while they are equal.
 """
@@ -13,6 +13,7 @@ import tempfile
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 from orbital_rebalancer.datasets.cache import get_cache_directory
@@ -33,14 +34,21 @@ MACHINE_FILES = ("hostname", "hosts", "localtime", "machine-id", "mime.types", "
 """The entries of /etc that this package or a library reads. They differ between shards."""
 IGNORED_VARIABLES = {"_", "PYTHONPATH", *SINGLE_THREAD_ENVIRONMENT}
 """The shell or the grid sets these for each process."""
+PATH_EVENTS = ("open", "os.listdir", "os.scandir", "os.mkdir")
+"""The audit events whose first argument is a path that the process reads or creates."""
+IMPORT_SYSTEM_PACKAGES = ("importlib", "_frozen_importlib_external", "importlib_metadata")
+"""These list every directory of sys.path, and the modules that they find are recorded as files."""
 ABSENT, CHANGED, WRITTEN = "absent", "changed", "written"
 """In place of a hash: no readable file; several contents in one run; the run's own output."""
 
 
 def _hash_content(path: str) -> str:
+    """Hash the bytes of a file, or the names in a directory."""
     with contextlib.suppress(OSError):
         if os.path.isfile(path):
             return hash_file(Path(path))
+        if os.path.isdir(path):
+            return hash_value(sorted(set(os.listdir(path)) - {"__pycache__"}))
     return ABSENT
 
 
@@ -52,11 +60,19 @@ def _get_file_version(path: str) -> tuple[int, ...]:
     return status.st_ino, status.st_size, status.st_ctime_ns
 
 
+def _is_import_system(frame: FrameType | None) -> bool:
+    module_name = frame.f_globals.get("__name__") if frame else None
+    return str(module_name).partition(".")[0] in IMPORT_SYSTEM_PACKAGES
+
+
 @contextlib.contextmanager
-def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[str, str]]:
+def record_read_files(
+    scenario: Scenario, run_directory: Path, grid_directory: Path | None = None
+) -> Iterator[dict[str, str]]:
     """Yield a dictionary that receives, when the context ends, each file's hash as it was opened.
 
-    It covers Python's open() in this process and its forks, and omits what the fingerprint has.
+    It covers Python's open() and directory listings in this process and its forks, and omits what
+    the fingerprint has. A listing inside grid_directory, which every run changes, is omitted too.
     """
     hashes: dict[str, str] = {}
     if not (module_paths := find_user_code(scenario).module_paths):
@@ -74,12 +90,13 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
     # The fingerprint has the version of a library, but only the modules of the user's package.
     package_prefixes = list_installed_package_prefixes(module_paths)
     stored_prefixes = tuple(f"{path}/" for path in own_directories)
+    grid_prefixes = (f"{make_path_absolute(grid_directory)}/",) if grid_directory else ()
     seen_versions, state = set(), threading.local()
     with tempfile.NamedTemporaryFile() as log:
         prefixes = tuple(f"{path}/" for path in (*covered, *own_directories, log.name))
 
         def record_path(path: str, flags: int) -> None:
-            if f"{path}/".startswith(prefixes) or os.path.isdir(path):
+            if f"{path}/".startswith(prefixes):
                 return
             if os.path.islink(path) and os.readlink(path).startswith(stored_prefixes):
                 return  # The import hook reads the stored copy of a file through this link.
@@ -97,20 +114,29 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
                 with open(log.name, "ab") as file:  # A satellite closes inherited descriptors.
                     file.write(os.fsencode(f"{content_hash} {path}\0"))
 
-        def record_open(event: str, arguments: tuple[Any, ...]) -> None:
-            if event != "open" or log.closed or isinstance(arguments[0], int):
+        def record_event(event: str, arguments: tuple[Any, ...]) -> None:
+            if event not in PATH_EVENTS or log.closed or isinstance(arguments[0], int):
                 return
-            if not getattr(state, "is_recording", False):  # record_path opens files itself.
-                path, flags = str(make_path_absolute(Path(os.fsdecode(arguments[0])))), arguments[2]
+            if getattr(state, "is_recording", False):  # record_path opens files itself.
+                return
+            path = str(make_path_absolute(Path(os.fsdecode(arguments[0] or "."))))
+            if event == "open":
+                if os.path.isdir(path):
+                    return
+                flags = arguments[2]
                 with contextlib.suppress(ValueError):
                     path, flags = importlib.util.source_from_cache(path), os.O_RDONLY
-                state.is_recording = True
-                try:
-                    record_path(path, flags)
-                finally:
-                    state.is_recording = False
+            elif f"{path}/".startswith(grid_prefixes) or _is_import_system(sys._getframe().f_back):
+                return
+            else:
+                flags = os.O_WRONLY | os.O_CREAT if event == "os.mkdir" else os.O_RDONLY
+            state.is_recording = True
+            try:
+                record_path(path, flags)
+            finally:
+                state.is_recording = False
 
-        sys.addaudithook(record_open)
+        sys.addaudithook(record_event)
         yield hashes
         entries = os.fsdecode(log.read()).split("\0")[:-1]
     versions: dict[str, list[str]] = {}

@@ -35,12 +35,20 @@ class GridRun(NamedTuple):
     scenario: Scenario | None
     predicted_s: float | None
     """None if the run has no forecast that reaches the target."""
+    result: CellResult
 
     @property
     def target_accuracy(self) -> float | None:
         if self.scenario is None or self.scenario.training.has_fixed_duration:
             return None
         return self.scenario.training.target_accuracy
+
+    @property
+    def horizon_s(self) -> float | None:
+        """None unless the run has a fixed duration."""
+        if self.scenario is None or not self.scenario.training.has_fixed_duration:
+            return None
+        return self.scenario.training.horizon_s
 
 
 def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[GridRun]:
@@ -72,7 +80,7 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
             name: str(row[name]) if isinstance(row[name], dict) else row[name] for name in labels
         }
         runs.append(
-            GridRun(labels, row, result.summary, times_s, accuracies, scenario, predicted_s)
+            GridRun(labels, row, result.summary, times_s, accuracies, scenario, predicted_s, result)
         )
     return runs
 

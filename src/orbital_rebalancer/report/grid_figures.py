@@ -175,6 +175,8 @@ def _draw_runs(
 
 def _scale_time_axis(axes: Axes, dimension: str, groups: Groups) -> None:
     times_s = [run.row["mission_time_s"] for runs in groups.values() for run in runs]
+    if not (times_s := [time_s for time_s in times_s if time_s]):
+        return
     if max(times_s) > LOG_SCALE_RATIO * min(times_s):
         axes.set(**{f"{dimension}scale": "log"})
         style.format_log_axis(axes.xaxis if dimension == "x" else axes.yaxis)

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.experiments.accuracy_table import compare_accuracies
 from orbital_rebalancer.experiments.archive import COMPARISON_FILE
 from orbital_rebalancer.experiments.grid_table import Row, count_statuses
 from orbital_rebalancer.jobs.outputs import read_grid_manifest, read_json
@@ -32,7 +33,8 @@ from orbital_rebalancer.report.style import Drawing, render_figures
 POINT_CAPTIONS = {
     TIME: "Each marker is one run. An arrow marks a run that missed its target, so that its time "
     "is a lower bound.",
-    ACCURACY: "Each marker is one run. An arrow marks a run that stopped before its horizon.",
+    ACCURACY: "Each marker is one run. An arrow marks a run that stopped before its horizon, "
+    "or delivered no trained version.",
 }
 AXIS_CAPTION = (
     "Lines are means, which are geometric for times. The values are evenly spaced, and equal "
@@ -50,7 +52,9 @@ CURVE_CAPTIONS = {
 ACCURACY_CAPTION = (
     "The test accuracy of the model with the best validation accuracy until each time: the mean "
     "over the seeds, with its 95% confidence interval. A difference is that from the first policy "
-    "on the same seeds."
+    "on the same seeds. The column speedup says how many times sooner the first policy had the "
+    "row's accuracy and kept it, so it is high for a weak policy. It is empty if the first policy "
+    "lacks that accuracy on any seed, or if either policy had it without training."
 )
 
 
@@ -59,9 +63,10 @@ def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
     manifest = read_grid_manifest(directory)
     runs = read_grid_runs(directory, manifest["cells"])
     axes = list_axes(runs)
-    plotted = [
-        run for run in runs if run.row["status"] in PLOTTED_STATUSES and run.row["mission_time_s"]
-    ]
+    plotted = [run for run in runs if run.row["status"] in PLOTTED_STATUSES]
+    result = TIME if any(run.target_accuracy for run in plotted) else ACCURACY
+    if result is TIME:
+        plotted = [run for run in plotted if run.row["mission_time_s"]]
     comparison = _read_current_comparison(directory, runs)
     texts: dict[str, tuple[str, str]] = {}
     drawings: dict[str, dict[str, Drawing]] = {}
@@ -69,12 +74,15 @@ def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
         texts["ratios"] = "Time ratios", _describe_ratios(ratios, comparison["confidence"])
         draw_ratios = partial(grid_figures.draw_ratios, ratios, comparison["reference"])
         drawings["ratios"] = {"ratios": draw_ratios}
-    accuracies = [row for row in comparison.get("accuracies", ()) if row["run_count"]]
+    times_s = _list_compared_times(comparison, runs) if manifest["kind"] == "comparison" else []
+    names = list(dict.fromkeys(run.labels.get("policy", "") for run in runs))
+    results = [run.result for run in runs]
+    tables_by_time = [compare_accuracies(results, names, time_s) for time_s in times_s]
+    accuracies = [row for rows, _ in tables_by_time for row in rows if row["run_count"]]
     if accuracies:
         texts["accuracies"] = "Test accuracy", ACCURACY_CAPTION
         drawings["accuracies"] = {"accuracies": partial(grid_figures.draw_accuracies, accuracies)}
     if plotted:
-        result = TIME if any(run.target_accuracy for run in plotted) else ACCURACY
         point_caption = POINT_CAPTIONS[result]
         for axis in axes if manifest["kind"] == "sweep" else ():
             series = _list_series(plotted, [name for name in axes if name != axis])
@@ -124,10 +132,19 @@ def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
         badge=grid_findings.build_badge(runs),
         metrics=[(f"Runs {status}", f"{count:,}") for status, count in counts.items()],
         sections=sections,
-        findings=grid_findings.list_findings(runs, manifest["kind"]),
-        caveats=grid_findings.list_caveats(runs),
+        findings=grid_findings.list_accuracy_findings(runs, *tables_by_time[-1])
+        if times_s
+        else grid_findings.list_findings(runs, manifest["kind"]),
+        caveats=grid_findings.list_caveats(runs, times_s),
         scenario_text=format_shared_settings([run.scenario for run in runs if run.scenario]),
     )
+
+
+def _list_compared_times(comparison: dict[str, Any], runs: Sequence[GridRun]) -> list[float]:
+    """Return the times of comparison, or without one the shortest fixed duration of runs."""
+    if comparison:
+        return sorted({row["mission_time_s"] for row in comparison.get("accuracies", ())})
+    return sorted({run.horizon_s for run in runs if run.horizon_s})[:1]
 
 
 def _list_series(runs: Sequence[GridRun], axes: Sequence[str]) -> tuple[grid_figures.Groups, str]:

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+from collections.abc import Mapping
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -9,7 +10,8 @@ import jinja2
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.jobs.output_files import require_replaceable, write_output
+from orbital_rebalancer.experiments.archive import create_archive_directory
+from orbital_rebalancer.jobs.output_files import has_user_content, require_replaceable, write_output
 from orbital_rebalancer.jobs.outputs import (
     MANIFEST_FILE,
     RESULT_FILE,
@@ -57,11 +59,33 @@ def write_report(
         files = {_require_contained(export_directory, name): exports[name] for name in exports}
     for path in files:
         require_replaceable(path, "report", is_own_kind=True)
-    files[output] = _append_checksum(render_page(report).encode(errors="replace"))
-    for path, content in files.items():
+    page = _append_checksum(render_page(report).encode(errors="replace"))
+    if files:
+        _archive_stale_exports(export_directory, files)
+    for path, content in (files | {output: page}).items():
         with write_output(path, "report") as temporary_path:
             temporary_path.write_bytes(content)
     return output
+
+
+def _archive_stale_exports(directory: Path, files: Mapping[Path, bytes]) -> None:
+    """Move the unmodified exports of earlier reports that files does not replace to previous-N/.
+
+    A figure in another format remains if every table, and so the figure's data, is unchanged.
+    """
+    exports = [
+        path
+        for path in directory.glob("*")
+        if path.is_file() and not path.is_symlink() and path.stat().st_size
+        if not has_user_content(path, "report")
+    ]
+    old_tables = {path: path.read_bytes() for path in exports if path.suffix == ".csv"}
+    new_tables = {path: content for path, content in files.items() if path.suffix == ".csv"}
+    current_stems = {path.stem for path in files} if old_tables == new_tables else set()
+    if stale := [path for path in exports if path not in files and path.stem not in current_stems]:
+        archive = create_archive_directory(directory)
+        for path in stale:
+            path.rename(archive / path.name)
 
 
 def _require_no_results(directory: Path) -> None:

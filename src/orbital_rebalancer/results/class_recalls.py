@@ -6,7 +6,7 @@ The target is a mean over the classes, so a model can reach it and never predict
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from orbital_rebalancer.results.objective import has_fixed_duration
+from orbital_rebalancer.results.objective import has_fixed_duration, has_only_initial_model
 
 LOW_RECALL_SHARE = 0.5
 """A class is named if its test recall is below this share of the test accuracy."""
@@ -35,24 +35,35 @@ def list_recall_warnings(summary: Mapping[str, Any]) -> list[str]:
 def list_grid_recall_warnings(
     runs: Iterable[tuple[Mapping[str, Any], Mapping[str, Any]]],
 ) -> list[str]:
-    """Return a warning for each setting with a test recall of 0 in a run that reached its target.
+    """Return a warning for each setting with a test recall of 0 in a run that delivered a model.
 
-    runs holds the labels and the summary of each run. A setting is all labels but the seed.
+    That is a run that reached its target, or any run with a fixed duration. runs holds the labels
+    and the summary of each run. A setting is all labels but the seed.
     """
-    classes_by_setting: dict[str, list[list[str]]] = {}
+    summaries_by_setting: dict[str, list[Mapping[str, Any]]] = {}
     for labels, summary in runs:
-        if summary.get("reached_target"):
+        if summary.get("reached_target") or has_fixed_duration(summary):
             setting = ", ".join(
                 f"{key} = {value}" for key, value in labels.items() if key != "seed"
             )
-            classes_by_setting.setdefault(setting, []).append(list_zero_recall_classes(summary))
-    warnings = [
-        f"{setting or 'All settings'}: the test recall is 0 for {_format_classes(names)}, in "
-        f"{sum(map(bool, classes))} of {len(classes)} runs that reached the target."
-        for setting, classes in classes_by_setting.items()
-        if (names := list(dict.fromkeys(name for run_classes in classes for name in run_classes)))
-    ]
-    return [*warnings[:-1], f"{warnings[-1]} {ADVICE}"] if warnings else []
+            summaries_by_setting.setdefault(setting or "All settings", []).append(summary)
+    warnings, has_target = [], False
+    for setting, summaries in summaries_by_setting.items():
+        if count := sum(map(has_only_initial_model, summaries)):
+            warnings.append(
+                f"{setting}: {count} of {len(summaries)} runs delivered no trained version, so "
+                "their result is the initial model."
+            )
+        classes = list(map(list_zero_recall_classes, summaries))
+        if names := list(dict.fromkeys(name for run_classes in classes for name in run_classes)):
+            is_fixed = has_fixed_duration(summaries[0])
+            has_target |= not is_fixed
+            warnings.append(
+                f"{setting}: the test recall is 0 for {_format_classes(names)}, in "
+                f"{sum(map(bool, classes))} of {len(classes)} runs"
+                f"{'' if is_fixed else ' that reached the target'}."
+            )
+    return [*warnings[:-1], f"{warnings[-1]} {ADVICE}"] if has_target else warnings
 
 
 def _format_classes(names: list[str]) -> str:

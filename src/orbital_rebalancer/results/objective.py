@@ -14,3 +14,8 @@ def is_successful(summary: Mapping[str, Any]) -> bool:
     if has_fixed_duration(summary):
         return bool(summary["outcome"] == "horizon")
     return bool(summary["reached_target"])
+
+
+def has_only_initial_model(summary: Mapping[str, Any]) -> bool:
+    """Whether a job with a fixed duration has ended without a trained version."""
+    return has_fixed_duration(summary) and summary.get("model_version") == 0

@@ -121,13 +121,13 @@ def read_progress(directory: Path) -> dict[str, Any]:
 
 def _read_grid_status(directory: Path) -> dict[str, Any]:
     manifest = read_grid_manifest(directory)
-    counts, reached_runs = Counter[str](), []
+    counts, finished_runs = Counter[str](), []
     for cell in manifest["cells"]:
         cell_directory = directory / "runs" / cell["run_id"]
         counts[cell_status := _read_cell_status(cell_directory)] += 1
-        if cell_status == "reached":
+        if cell_status in ("reached", "missed"):
             summary = read_json(cell_directory / RESULT_FILE)["summary"]
-            reached_runs.append((cell["labels"], summary))
+            finished_runs.append((cell["labels"], summary))
     is_finished = not counts.keys() & {"pending", "failed"}
     status = {
         "kind": manifest["kind"],
@@ -135,7 +135,7 @@ def _read_grid_status(directory: Path) -> dict[str, Any]:
         "run_count": counts.total(),
         "status_counts": dict(counts),
     }
-    return _add_warnings(status, list_grid_recall_warnings(reached_runs))
+    return _add_warnings(status, list_grid_recall_warnings(finished_runs))
 
 
 def is_cell_resumed(directory: Path) -> bool:
