@@ -169,6 +169,12 @@ def test_template_has_every_key_and_loads_back(tmp_path):
     assert msgspec.structs.replace(loaded, variants={}, import_directories=()) == scenario
 
 
+def test_template_with_a_table_value_loads_back(tmp_path):
+    classes = {"Barren": "Forest", "Snow and Ice": 'a "b"'}
+    text = format_template(load_scenario(None, {"data.landcover_classes": classes}))
+    assert load_scenario(write_scenario(tmp_path, text)).data.landcover_classes == classes
+
+
 def test_reference_page_is_current():
     page = REPOSITORY_ROOT / "docs" / "reference" / "scenario.md"
     assert page.read_text() == format_reference(), "run: make docs"

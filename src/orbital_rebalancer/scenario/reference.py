@@ -55,6 +55,9 @@ def format_value(value: Any) -> str:
     """Return value as one line of TOML."""
     if isinstance(value, tuple):
         return f"[{', '.join(map(format_value, value))}]"
+    if isinstance(value, dict):  # tomli_w writes a top-level dict only as a [table].
+        keys = (tomli_w.dumps({key: 0}).removesuffix(" = 0\n") for key in value)
+        return f"{{{', '.join(map('{} = {}'.format, keys, map(format_value, value.values())))}}}"
     if isinstance(value, float) and value >= 1e6:
         mantissa, exponent = f"{value:.15e}".split("e")
         return f"{mantissa.rstrip('0').rstrip('.')}e{int(exponent)}"
