@@ -53,8 +53,13 @@ class TileArchive:
         label_counts: IntArray,
         scenario: Scenario,
         world: World,
+        origin_counts: IntArray | None = None,
     ) -> None:
-        """With dataset.captures, label_counts only lays out the ids."""
+        """With dataset.captures, label_counts only lays out the ids.
+
+        origin_counts is the placement whose planes supply the images, if it is not label_counts.
+        It has the same total of each class.
+        """
         self.spec = dataset.spec
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
         self.class_offsets = compute_class_offsets(self.label_counts)
@@ -67,6 +72,8 @@ class TileArchive:
         )
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
         self._block_offsets = np.concatenate([[0], self.label_counts.T.cumsum()])
+        origin_counts = self.label_counts if origin_counts is None else origin_counts
+        self._origin_offsets = np.concatenate([[0], origin_counts.T.cumsum()])
         planes = np.zeros(len(label_counts), np.int64)
         if scenario.data.plane_images and dataset.tile_images is None:
             planes = np.unique(world.plane_indices, return_inverse=True)[1]
@@ -137,11 +144,11 @@ class TileArchive:
         first_images: Any = self._first_images
         image_counts: Any = self._image_counts
         if isinstance(tile_ids, int):  # A memoryview yields Python integers, which are faster.
-            blocks = bisect_right(self._block_offsets.data, tile_ids) - 1
+            blocks = bisect_right(self._origin_offsets.data, tile_ids) - 1
             first_images, image_counts = first_images.data, image_counts.data
         else:
             draws = draws.view(np.int64)
-            blocks = self._block_offsets.searchsorted(tile_ids.view(np.int64), "right") - 1
+            blocks = self._origin_offsets.searchsorted(tile_ids.view(np.int64), "right") - 1
         image_draws = draws // len(self._transforms)
         images = first_images[blocks] + image_draws % image_counts[blocks]
         return images, draws - image_draws * len(self._transforms)

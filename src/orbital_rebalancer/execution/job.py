@@ -67,6 +67,8 @@ class Job:
     planner: EpochPlanner
     faults: list[Fault]
     run_id: str = ""
+    origin_counts: IntArray | None = None
+    """That of TileArchive. The policy `free` balances these tiles before the job starts."""
     has_tile_references: bool = True
     """False if the job began before format version 8, and so stores all tiles as records."""
     list_intact_tiles: Callable[[int, Path], Ranges] | None = None
@@ -79,7 +81,9 @@ class Job:
 
     @cached_property
     def archive(self) -> TileArchive:
-        return TileArchive(self.dataset, self._id_counts, self.scenario, self.world)
+        return TileArchive(
+            self.dataset, self._id_counts, self.scenario, self.world, self.origin_counts
+        )
 
     @property
     def _id_counts(self) -> IntArray:

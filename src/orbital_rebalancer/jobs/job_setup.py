@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.fingerprint import (
@@ -71,6 +72,7 @@ def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
         trainer=trainer,
         planner=_add_ground_site(planner) if scenario.ground.tiles_per_s else planner,
         faults=inputs.faults,
+        origin_counts=None if dataset.captures or is_format_8_reading() else inputs.label_counts,
     )
 
 
