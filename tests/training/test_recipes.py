@@ -6,6 +6,7 @@ from support.paths import REPOSITORY_ROOT
 from support.rounds import Fleet
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -65,14 +66,20 @@ def test_slow_uplink_narrows_the_broadcast(load_recipes):
     assert min(recipe.broadcast_bits for recipe in load_recipes("ground.uplink_rate_bps=1e8")) == 8
 
 
-def test_uplink_asymmetry_comes_from_a_contact_table(tmp_path):
+@pytest.mark.parametrize("terminal_count", [1, 2, 6])
+@pytest.mark.parametrize(("start_s", "expected"), [(2000, 500), (3000, 1000)])
+def test_uplink_asymmetry_comes_from_a_contact_table(tmp_path, terminal_count, start_s, expected):
     path = tmp_path / "contacts.csv"
     path.write_text(
-        "source,target,start_s,end_s,rate_bps,reverse_rate_bps\nsat0,gs0,0,6000,1e9,1e6\n"
+        "source,target,start_s,end_s,rate_bps,reverse_rate_bps\n"
+        f"sat0,gs0,0,3000,1e9,1e6\nsat1,gs0,{start_s},6000,1e9,1e6\n"
     )
     overrides = {"constellation.contacts": path, "constellation.period_s": 5700}
-    scenario = load_scenario(None, overrides | {"ground.terminal_count": 2})
-    assert compute_uplink_asymmetry(scenario, build_world(scenario)) == 500
+    scenario = load_scenario(None, overrides | {"ground.terminal_count": terminal_count})
+    world = build_world(scenario)
+    assert compute_uplink_asymmetry(scenario, world) == expected
+    with select_readers(8):
+        assert compute_uplink_asymmetry(scenario, world) == 1000 / terminal_count
 
 
 @pytest.mark.parametrize(

@@ -64,7 +64,7 @@ def calibrate(
     held_counts = select_satellites(inputs.label_counts, max_satellite_count)
     specs = [
         spec
-        for recipe in list_recipes(scenario, layout)
+        for recipe in list_recipes(scenario, layout, inputs.world)
         for spec in _list_trials(scenario, recipe, held_counts, seed_count, max_step_count)
     ]
     results = map_in_workers(

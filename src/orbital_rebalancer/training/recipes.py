@@ -6,8 +6,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
@@ -172,12 +173,21 @@ def compute_uplink_asymmetry(scenario: Scenario, world: World | None) -> float:
     """Return the rate of one downlink over that of all uplinks, which share a broadcast."""
     ground = scenario.ground
     ratio = ground.rate_bps / (ground.uplink_rate_bps or ground.rate_bps)
-    station_count = len(ground.stations)
+    uplink_count = len(ground.stations) * ground.terminal_count
     if world is not None and not world.contacts.is_computed:
         rows = world.contacts.rows
-        station_count = int((np.unique(rows["source"]) >= world.satellite_count).sum())
+        stations = np.unique(rows["source"][rows["source"] >= world.satellite_count])
+        uplink_count = len(stations) * ground.terminal_count
+        if not is_format_8_reading():  # A stored run keeps the recipes that it started with.
+            uplink_count = sum(_count_terminals(rows[rows["source"] == node]) for node in stations)
         downlinks = rows["rate_bps"][rows["target"] >= world.satellite_count]
         uplinks = rows["rate_bps"][rows["source"] >= world.satellite_count]
         if len(downlinks) and len(uplinks):
             ratio = float(np.median(downlinks) / np.median(uplinks))
-    return ratio / max(station_count * ground.terminal_count, 1)
+    return ratio / max(uplink_count, 1)
+
+
+def _count_terminals(rows: RecordArray) -> int:
+    """Return the largest number of simultaneous contacts in rows."""
+    ended_counts = np.sort(rows["end_s"]).searchsorted(np.sort(rows["start_s"]), "right")
+    return int((np.arange(1, len(rows) + 1) - ended_counts).max())

@@ -202,7 +202,7 @@ def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Eng
 
 
 def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
-    recipes = list(list_recipes(inputs.scenario, inputs.trainer.model.layout))
+    recipes = list(list_recipes(inputs.scenario, inputs.trainer.model.layout, inputs.world))
     return [recipe for recipe in recipes if recipe.algorithm in workload.algorithms] or recipes
 
 
