@@ -138,6 +138,8 @@ def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[s
     if contacts.is_duplex:
         rows["source"], rows["target"] = np.sort([rows["source"], rows["target"]], axis=0)
     resolved, conflicts = resolve_overlaps(rows)
+    if contacts.are_separate is not None:
+        resolved = _split_at_starts(resolved, rows[contacts.are_separate[is_kept]])
     names = nodes.satellites + nodes.stations
     for rule, affected in {
         "the highest rate applies where contacts of one pair overlap": conflicts,
@@ -148,6 +150,20 @@ def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[s
             [f"{names[row[0]]} to {names[row[1]]} from {row[2]:g} s" for row in affected.tolist()],
         )
     return mirror_rows(resolved) if contacts.is_duplex else resolved
+
+
+def _split_at_starts(resolved: RecordArray, separate: RecordArray) -> RecordArray:
+    """Split the disjoint rows in resolved where a row of the same pair in separate starts."""
+    rows = np.concatenate((resolved, separate))
+    order = np.lexsort((rows["start_s"], _get_pair_keys(rows)))  # stable, so resolved comes first
+    # Each separate row starts inside the last resolved row before it, and becomes a piece of that.
+    positions = np.maximum.accumulate(np.where(order < len(resolved), np.arange(len(rows)), 0))
+    pieces = rows[order[positions]]
+    pieces["start_s"] = rows["start_s"][order]
+    is_continued = positions[:-1] == positions[1:]
+    pieces["end_s"][:-1][is_continued] = pieces["start_s"][1:][is_continued]
+    split: RecordArray = pieces[pieces["start_s"] < pieces["end_s"]]
+    return split
 
 
 def _assign_light_times(resolved: RecordArray, listed: RecordArray) -> RecordArray:

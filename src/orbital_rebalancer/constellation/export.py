@@ -14,6 +14,7 @@ from orbital_rebalancer.constellation.contact_table import get_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import (
     CSV_COLUMNS,
     OPTIONAL_CSV_COLUMNS,
+    SEPARATE_COLUMN,
     IntegerContact,
 )
 from orbital_rebalancer.constellation.formats.hdtn import UNLIMITED_RATE_BPS, write_hdtn
@@ -74,7 +75,14 @@ def _export_table(world: World, path: Path, rows: RecordArray) -> ExportResult:
     names = world.node_names
     contacts = _align_directions(rows.tolist())
     rates_bps = {(*row[:4], row[5]): row[4] for row in contacts}
-    lines = []
+    # The reader joins adjoining rows with one rate, unless SEPARATE_COLUMN marks the later one.
+    ends = set(rows[["source", "target", "end_s", "rate_bps"]].tolist())
+    separate_starts = {
+        (min(start[:2]), max(start[:2]), start[2])
+        for start in rows[["source", "target", "start_s", "rate_bps"]].tolist()
+        if start in ends
+    }
+    lines, flags = [], []
     for source, target, start_s, end_s, rate_bps, light_s in contacts:
         reverse_rate_bps = rates_bps.get((target, source, start_s, end_s, light_s))
         if reverse_rate_bps is None:
@@ -86,9 +94,14 @@ def _export_table(world: World, path: Path, rows: RecordArray) -> ExportResult:
         if source < target:
             values = start_s, end_s, rate_bps, light_s, reverse_rate_bps
             lines.append((names[source], names[target], *values))
+            flags.append(int((source, target, start_s) in separate_starts))
     is_symmetric = all(line[4] == line[6] for line in lines)
     columns = (*CSV_COLUMNS, *OPTIONAL_CSV_COLUMNS[: 1 if is_symmetric else 2])
-    write_table(path, columns, (line[: len(columns)] for line in lines))
+    lines = [line[: len(columns)] for line in lines]
+    if separate_starts:
+        columns = (*columns, SEPARATE_COLUMN)
+        lines = [(*line, flag) for line, flag in zip(lines, flags, strict=True)]
+    write_table(path, columns, lines)
     stations = sorted({row[1] for row in contacts if row[1] >= world.satellite_count})
     return ExportResult(len(lines), tuple(names[station] for station in stations), ())
 

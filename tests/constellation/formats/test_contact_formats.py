@@ -8,6 +8,7 @@ import pytest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
+from orbital_rebalancer.constellation.contact_table import resolve_overlaps
 from orbital_rebalancer.constellation.export import export_contacts
 from orbital_rebalancer.constellation.topology import get_start_time
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -193,6 +194,28 @@ def test_csv_export_keeps_light_times_and_uplink_rates(create_world, tmp_path):
         if start_s < 200
     ]
     assert list_contacts(copy) == expected
+
+
+@pytest.mark.parametrize("uplink_rate_bps", [None, 2e7])
+def test_csv_export_keeps_adjoining_rows_separate(create_world, tmp_path, uplink_rate_bps):
+    layout = {"planes": 2, "satellites_per_plane": 4, "altitude_km": 6000}
+    settings = {"links.max_range_km": 20_000, "ground.uplink_rate_bps": uplink_rate_bps}
+    world = create_world(settings, **layout)
+    export_contacts(world, tmp_path / "plan.csv", None, 3000)
+    expected = world.contacts.rows[world.contacts.get_overlapping(0, 3000)]
+    expected["end_s"] = expected["end_s"].clip(max=3000)
+    assert len(resolve_overlaps(expected)[0]) < len(expected)
+    copy = create_world(contacts=tmp_path / "plan.csv", **layout)
+    assert sorted(copy.contacts.rows.tolist()) == sorted(expected.tolist())
+
+
+def test_only_marked_rows_stay_separate(create_world, write_file):
+    rows = [f"gs0,sat0,{start_s},{start_s + 10},5,{{}}\n" for start_s in (0, 10, 20, 30)]
+    text = "source,target,start_s,end_s,rate_bps,is_separate\n" + "".join(rows)
+    world = create_world(contacts=write_file("a.csv", text.format(1, "", 1, 0)))
+    assert {row[2:4] for row in world.contacts.rows.tolist()} == {(0, 20), (20, 40)}
+    with pytest.raises(InputError, match=r"is_separate.*expected 0 or 1"):
+        create_world(contacts=write_file("b.csv", text.format(0, 2, 0, 0)))
 
 
 def test_numbered_exports_name_their_nodes(create_world, tmp_path):

@@ -9,15 +9,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import keeps_float_ids_apart
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading, keeps_float_ids_apart
 from orbital_rebalancer.constellation.notices import format_column_notice
 from orbital_rebalancer.scenario.table_headers import get_empty_id_texts, names_column
 from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")
 OPTIONAL_CSV_COLUMNS = ("light_s", "reverse_rate_bps")
+SEPARATE_COLUMN = "is_separate"
+"""1 in a row that is not joined with the row of its pair that ends when it starts."""
 
 
 class IntegerContact(NamedTuple):
@@ -47,6 +49,8 @@ class ContactList:
     """What location_numbers counts: "row", "line" or "entry"."""
     location_numbers: list[int]
     is_duplex: bool = False
+    are_separate: BoolArray | None = None
+    """The values of SEPARATE_COLUMN, if the file has it."""
     origin: datetime | None = None
     """The time that was taken as mission time 0, if the file has absolute times."""
     notices: list[str] = field(default_factory=list)
@@ -75,7 +79,7 @@ def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
 
 def read_contacts_csv(path: Path, ground_nodes: Sequence[str] = ()) -> ContactList:
     """Read a table of full-duplex contacts. NA or NULL is an id only if ground_nodes lists it."""
-    table = read_table(path, CSV_COLUMNS, OPTIONAL_CSV_COLUMNS)
+    table = read_table(path, CSV_COLUMNS, (*OPTIONAL_CSV_COLUMNS, SEPARATE_COLUMN))
     for name in table.list_unknown_columns():
         for column in OPTIONAL_CSV_COLUMNS:
             if names_column(f"{name} (unit)", column):
@@ -104,6 +108,11 @@ def read_contacts_csv(path: Path, ground_nodes: Sequence[str] = ()) -> ContactLi
         else np.full(len(table), np.nan)
         for column in OPTIONAL_CSV_COLUMNS
     )
+    are_separate = None
+    if table.has_column(SEPARATE_COLUMN) and not is_format_8_reading():
+        flags = table.get_integers(SEPARATE_COLUMN, default=0)
+        table.require_valid(flags <= 1, SEPARATE_COLUMN, "expected 0 or 1.")
+        are_separate = flags == 1
     contacts = ContactList(
         path=path,
         sources=sources,
@@ -115,6 +124,7 @@ def read_contacts_csv(path: Path, ground_nodes: Sequence[str] = ()) -> ContactLi
         location_unit="row",
         location_numbers=table.row_numbers,
         is_duplex=True,
+        are_separate=are_separate,
         notices=format_column_notice(path, table.list_unknown_columns()),
     )
     is_symmetric = np.isnan(reverse_rates_bps)
@@ -130,4 +140,5 @@ def read_contacts_csv(path: Path, ground_nodes: Sequence[str] = ()) -> ContactLi
         light_times_s=np.tile(contacts.light_times_s, 2),
         location_numbers=2 * table.row_numbers,
         is_duplex=False,
+        are_separate=None if are_separate is None else np.tile(are_separate, 2),
     )
