@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from itertools import product
 
 import numpy as np
@@ -54,6 +54,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_round,
 )
 from orbital_rebalancer.planning.scheduling.idle_probes import only_polls_silent, split_idle_epoch
+from orbital_rebalancer.planning.scheduling.lost_classes import should_await_classes
 from orbital_rebalancer.planning.scheduling.probe_epoch import (
     draft_probe_epoch,
     draft_survey_epoch,
@@ -619,8 +620,12 @@ class Planner:
             is_probing and state.path.isolation and not state.path.leaders
         )
         draft = self._draft_around_faults(snapshot, state, reservation) if may_train else None
+        budget = self._get_round_budget(state)
         if draft and not self._should_skip_round(snapshot, state, draft, plan):
-            return draft, plan
+            redraft = partial(self._draft_round, state=state, reservation=reservation)
+            arguments = self._training, self.world, budget, snapshot, state, draft, redraft
+            if not should_await_classes(*arguments):
+                return draft, plan
         idle_since_s = state.busy_until_s
         if snapshot.leader is not None:  # Its own outage says nothing about the others'.
             idle_since_s = max(idle_since_s, state.delayed_since_s or 0.0)
@@ -629,7 +634,7 @@ class Planner:
         if snapshot.leader is not None:
             wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
-        counts, budget = reservation.transfer_counts, self._get_round_budget(state)
+        counts = reservation.transfer_counts
         return draft_control_epoch(self.world, budget, snapshot, wait_s, counts), plan
 
     def _get_round_budget(self, state: PlannerState) -> BatteryAllocation:

@@ -93,6 +93,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Whether a satellite planned the last epoch."""
     search_wall_s: float | msgspec.UnsetType = msgspec.UNSET
     """Of the last search. It is encoded only if planner.planning_s is "measured"."""
+    is_rollout: bool | msgspec.UnsetType = msgspec.UNSET
+    """Never in the log. A roll-out's suspects do not recover, so it does not wait for them."""
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars

@@ -15,6 +15,8 @@ from support.scheduling_worlds import (
 from support.search_cases import AUTO, decide_first, estimate_first
 
 from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, delay_snapshot
+from orbital_rebalancer.planning.leadership.isolation import FIRST_TIMEOUT_S
+from orbital_rebalancer.planning.scheduling.links import get_links
 
 SHAMPOO = AUTO | {"training.algorithm": "shampoo"}
 ORBIT = SHAMPOO | {"training.aggregator": "orbit"}
@@ -93,3 +95,19 @@ def test_rounds_that_avoid_a_slow_mesh_are_predicted_at_the_rate_of_the_ground_l
     schedules, _ = run_epochs(*case, label_counts, 1)
     assert decision.action.is_direct
     assert abs(math.log(decision.outcome.round_s / schedules[0].deadline_s)) < 0.5
+
+
+def test_a_separated_leader_keeps_its_lease_until_the_second_review():
+    scenario, world, label_counts = build_walker_case(SHAMPOO | {"ground.round_overhead_s": 5})
+    planner = build_planner(scenario, world, label_counts)
+    snapshot = planner.build_initial_snapshot()
+    while snapshot.round_count < 4:
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    leader, start_s = snapshot.leader, snapshot.time_s
+    links = get_links(world, start_s, start_s + 600)
+    silent = np.isin(np.arange(world.satellite_count), links.target[links.source == leader])
+    while snapshot.leader == leader and snapshot.time_s < start_s + 1000:
+        snapshot = delay_snapshot(msgspec.structs.replace(snapshot, silent=silent), world, 10)
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    assert snapshot.leader is None
+    assert snapshot.time_s - start_s >= FIRST_TIMEOUT_S

@@ -77,6 +77,7 @@ class Rollout:
     ) -> None:
         self.planner, self.decision = planner, state.decision
         state = replace(state, path=replace(state.path, isolation=PlannerState().path.isolation))
+        state.is_rollout = True
         self.snapshots = [replace(snapshot, planner_state=state.to_bytes(), failed_links=())]
         """The state before and after each of steps."""
         self.steps: list[Step] = []

@@ -68,24 +68,19 @@ def _build_mask(snapshot: PlannerInput, satellites: tuple[int, ...]) -> BoolArra
     return np.isin(np.arange(len(snapshot.silent)), satellites)
 
 
-def review_isolation(
-    world: World, snapshot: PlannerInput, last: Isolation, model_bits: float
-) -> Isolation:
-    """Return the state of a leader in orbit. With unreachable satellites, it returns the lease."""
+def _compute_review_interval(isolation: Isolation) -> float:
+    return float(FIRST_TIMEOUT_S * TIMEOUT_RATIO**isolation.return_count / 2)
+
+
+def _split_fleet(
+    world: World, snapshot: PlannerInput, last: Isolation
+) -> tuple[float, Timeline, Timeline, BoolArray, BoolArray]:
+    """Return the reviewed span, and its timelines with and without the suspects.
+
+    The masks are the leader's group, and the satellites that failures separate from it.
+    """
     leader, time_s = snapshot.leader, snapshot.time_s
     assert leader is not None, "the ground calls select_candidates"
-    if last.probe_end_s < math.inf:  # the ground has led since
-        last = Isolation(last.return_count + 1)
-    if snapshot.follows_outage and not last.unreachable:  # its suspects may be back since
-        last = Isolation(last.return_count, follows_outage=True)
-    if not (snapshot.silent.any() or last.follows_outage):
-        return Isolation(last.return_count)
-    if last.unreachable or time_s < last.review_s < math.inf:
-        return last
-    # Two consecutive reviews must agree, since a short partition may contain one of them.
-    interval_s = FIRST_TIMEOUT_S * TIMEOUT_RATIO**last.return_count / 2
-    if last.review_s == math.inf:
-        return replace(last, review_s=time_s + interval_s)
     span_s = min(max(FIRST_TIMEOUT_S, time_s / 4), float(world.energy.period_s.max()) / 4)
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     actual, nominal = (
@@ -98,6 +93,37 @@ def review_isolation(
         is_unreachable |= (
             _find_cut_off(world, snapshot, leader, last.follows_outage) & ~is_connected
         )
+    return span_s, actual, nominal, is_connected, is_unreachable
+
+
+def is_isolation_unconfirmed(world: World, snapshot: PlannerInput, isolation: Isolation) -> bool:
+    """Return whether the leader is separated from a better group, before its second review."""
+    if snapshot.leader is None or not snapshot.silent.any() or isolation.review_s == math.inf:
+        return False
+    if snapshot.time_s >= isolation.first_review_s + _compute_review_interval(isolation):
+        return False
+    *_, is_connected, is_unreachable = _split_fleet(world, snapshot, isolation)
+    return _rank_group(snapshot, is_unreachable) > _rank_group(snapshot, is_connected)
+
+
+def review_isolation(
+    world: World, snapshot: PlannerInput, last: Isolation, model_bits: float
+) -> Isolation:
+    """Return the state of a leader in orbit. With unreachable satellites, it returns the lease."""
+    time_s = snapshot.time_s
+    if last.probe_end_s < math.inf:  # the ground has led since
+        last = Isolation(last.return_count + 1)
+    if snapshot.follows_outage and not last.unreachable:  # its suspects may be back since
+        last = Isolation(last.return_count, follows_outage=True)
+    if not (snapshot.silent.any() or last.follows_outage):
+        return Isolation(last.return_count)
+    if last.unreachable or time_s < last.review_s < math.inf:
+        return last
+    # Two consecutive reviews must agree, since a short partition may contain one of them.
+    interval_s = _compute_review_interval(last)
+    if last.review_s == math.inf:
+        return replace(last, review_s=time_s + interval_s)
+    span_s, actual, nominal, is_connected, is_unreachable = _split_fleet(world, snapshot, last)
     own_rank, other_rank = (_rank_group(snapshot, mask) for mask in (is_connected, is_unreachable))
     if other_rank <= own_rank:
         return Isolation(last.return_count, time_s + interval_s)
@@ -105,6 +131,7 @@ def review_isolation(
         return replace(last, review_s=time_s + interval_s, first_review_s=time_s)
     # Nobody trains until the next Grant arrives, which goes to is_connected if the others are down.
     groups = [is_connected, is_unreachable]
+    without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     is_prompt = _compute_uplink_bits(world, without_suspects, span_s, groups) >= model_bits
     is_overdue = other_rank[0] > own_rank[0] and time_s >= last.first_review_s + MAX_DEFERRAL_S
     has_downlink = actual.downlink_bps[:, is_connected].any()

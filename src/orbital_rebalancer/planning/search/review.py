@@ -6,6 +6,7 @@ import time
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
+from orbital_rebalancer.planning.leadership.isolation import is_isolation_unconfirmed
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.search.selection import select_decision, select_first_decision
 from orbital_rebalancer.planning.search.strategy import is_search_blocking
@@ -32,6 +33,9 @@ def review_decision(planner: EpochScheduler, snapshot: PlannerInput, state: Plan
     had_lease, state.has_lease = state.has_lease, has_lease
     if has_lease or (decision.action.is_in_orbit and not (is_outdated or is_due)):
         state.path = strategy.update_path(snapshot, state)
+    if is_due and (isolation := state.path.isolation):
+        # A search would assume that the suspects never recover, and could return the lease.
+        is_due = not is_isolation_unconfirmed(planner.world, snapshot, isolation)
     if is_outdated:
         state.pace = replace(state.pace, lost_s=0.0)
         _decide(planner, snapshot, state, is_leader_failing=False)
