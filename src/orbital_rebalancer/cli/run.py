@@ -34,7 +34,6 @@ from orbital_rebalancer.cli.output import (
 )
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
-from orbital_rebalancer.records.ground import GROUND_NAME
 from orbital_rebalancer.results.class_recalls import list_recall_warnings
 from orbital_rebalancer.results.objective import has_fixed_duration, is_successful
 
@@ -161,6 +160,8 @@ def print_settings(inputs: "Inputs") -> None:
 
 def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: bool) -> None:
     """Print the summary, and exit with the status that belongs to it."""
+    from orbital_rebalancer.records.ground import GROUND_NAME
+
     if summary.get("host_index"):
         if as_json:
             print_json(summary)
