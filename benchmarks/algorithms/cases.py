@@ -95,7 +95,7 @@ def estimate_round_s(scenario, cost, trainer_count, sample_count):
     return (
         LIGHT_ROUND_TRIP_S
         + cost.broadcast_bits / uplink_rate_bps
-        + (cost.fixed_sample_cost + cost.sample_cost * sample_count) / scenario.training.tiles_per_s
+        + float(cost.compute_work(sample_count)) / scenario.training.tiles_per_s
         + cost.count_sum_bits(math.ceil(2 * trainer_count / GROUND_LINK_COUNT)) / ground.rate_bps
         + ground.round_overhead_s
         + cost.server_s

@@ -25,6 +25,7 @@ from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.training import cost, stage_release
 from orbital_rebalancer.training.models import stages
+from orbital_rebalancer.training.models.layout import ParameterLayout
 
 pytest.importorskip("torch")
 SETTINGS = {
@@ -127,6 +128,44 @@ def test_first_lease_does_not_wait_for_an_uplink_of_the_model(tmp_path):
         bits = job.planner.strategy.count_granted_model_bits(snapshot, state)
         assert bits == (0 if is_preinstalled else 8 * 20e6)
     assert starts_s[0] > 160 and starts_s[1] < 10
+
+
+PARTLY_LOADED = {
+    "training.model": "support.pretrained_models:build_with_small_backbone",
+    "training.preinstalled": False,
+}
+
+
+@pytest.mark.simulated
+def test_first_lease_carries_the_loaded_part_of_a_new_model(tmp_path):
+    """The whole model would take 160 s on the one uplink."""
+    settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6"]) | PARTLY_LOADED
+    job = build_mesh_job(tmp_path, **SETTINGS | settings)
+    cluster, share = run_job(job), (432 + 256) / job.trainer.parameter_count
+    assert 160 * share < list_records(cluster, Succession)[0].time_s < 160 * share + 10
+    snapshot = job.planner.build_initial_snapshot()
+    state = job.planner.restore_state(snapshot)
+    bits = job.planner.strategy.count_granted_model_bits(snapshot, state)
+    assert bits == pytest.approx(share * 8 * 20e6)
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("standbys", [(), (1,)])
+@pytest.mark.parametrize("start_s", [2, 24])
+def test_partly_loaded_model_survives_the_loss_of_its_leader(tmp_path, start_s, standbys):
+    job = build_mesh_job(tmp_path, **SETTINGS | PARTLY_LOADED | {"training.horizon_s": 110})
+    faults = [build_fault("wipe_disk", (0,), start_s, start_s + 25)]
+    cluster = run_to_end(build_cluster(job, faults, ScriptedPlanner(job.planner, standbys)))
+    assert len({record.leader for record in list_records(cluster, Succession)}) > 1
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+def test_checker_rejects_a_lease_without_the_loaded_part(tmp_path, monkeypatch):
+    monkeypatch.setattr(ParameterLayout, "list_uplinked_segments", lambda *_: ())
+    cluster = run_job(build_mesh_job(tmp_path, **SETTINGS | PARTLY_LOADED))
+    assert get_violation_codes(cluster) == {"leader-without-state"}
 
 
 @pytest.mark.simulated

@@ -60,3 +60,15 @@ def test_light_time_of_the_last_hop_is_not_arithmetic(tmp_path):
     summary = orbital.run(scenario, output=tmp_path / "run").summary
     assert 1 < summary["arithmetic_s"] / summary["round_count"] < 2
     assert summary["link_s"] / summary["round_count"] > 10
+
+
+def test_steps_of_fedbuff_are_arithmetic(tmp_path):
+    rows = [f"gs{index},sat{index},0,5000,1e9" for index in range(2)]
+    scenario = LIGHT_TIME_SCENARIO.replace('"fedavgm"', '"fedbuff"\nbuffer_size = 2')
+    files = {
+        "contacts.csv": ["source,target,start_s,end_s,rate_bps", *rows],
+        "scenario.toml": ["ground.round_overhead_s = 10", scenario],
+    }
+    summary = run_files(tmp_path, files).summary
+    assert summary["round_count"] > 2
+    assert summary["arithmetic_s"] == pytest.approx(10 * summary["round_count"], rel=0.05)

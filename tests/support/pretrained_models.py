@@ -41,6 +41,14 @@ def build_partly_frozen(class_count):
     return model
 
 
+def build_with_small_backbone(class_count):
+    """Most weights and most matrices are new. The first layer is loaded and frozen."""
+    backbone = load_weights(nn.Sequential(nn.Conv2d(3, 16, 3), nn.Conv2d(16, 16, 1)))
+    backbone[0].requires_grad_(False)
+    layers = nn.Conv2d(16, 16, 3), nn.AdaptiveAvgPool2d(1), nn.Flatten(), nn.Linear(16, 16)
+    return nn.Sequential(backbone, *layers, nn.ReLU(), nn.Linear(16, class_count))
+
+
 def build_with_loaded_head(class_count):
     return load_weights(build_model(class_count))
 

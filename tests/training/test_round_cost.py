@@ -5,11 +5,13 @@ import numpy as np
 import pytest
 from support.rounds import Fleet
 
+from orbital_rebalancer.planning.scheduling.budget import compute_work, count_samples
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.work import CODEC_FLOPS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import FactorEstimator, count_factor_flops
 from orbital_rebalancer.training.cost import (
+    compute_ground_cost,
     compute_round_cost,
     count_server_flops,
     count_trainer_work,
@@ -73,3 +75,21 @@ def test_charge_for_local_factors_is_a_tight_bound(monkeypatch, algorithm):
         charged_count = (round_flops + sample_count * sample_flops) / tile_flops
         excess_counts.append(charged_count - sum(estimated_counts))
     assert min(excess_counts) == pytest.approx(0, abs=1e-9)
+
+
+@pytest.mark.parametrize("broadcast_bits", [8, 3])
+@pytest.mark.parametrize("algorithm", ["shampoo", "local_kfac", "local_muon"])
+def test_small_round_is_charged_only_for_the_factors_of_its_own_tiles(algorithm, broadcast_bits):
+    recipe = Recipe(algorithm=algorithm, broadcast_bits=broadcast_bits)
+    layout, scenario = build_layout(), build_scenario(flops=1e18)
+    cost, counts = compute_round_cost(recipe, layout, scenario, 1), np.arange(1, 200)
+    work = compute_work(cost, counts)
+    assert work[:8] == pytest.approx(work[0] * counts[:8], rel=1e-3)
+    assert work[-1] == pytest.approx(cost.fixed_sample_cost + cost.sample_cost * counts[-1])
+    assert np.array_equal(count_samples(cost, work + 1e-6), counts)
+    assert np.array_equal(count_samples(cost, work - 1e-6), counts - 1)
+    ground = msgspec.structs.replace(scenario.ground, tiles_per_s=1, flops=1e18)
+    ground_cost = compute_ground_cost(
+        recipe, layout, msgspec.structs.replace(scenario, ground=ground)
+    )
+    assert list(map(ground_cost.compute_training_time, counts)) == pytest.approx(work)

@@ -8,6 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.checker.energy.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
+from orbital_rebalancer.checker.energy.training_charges import compute_absent_work
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.events import History
 from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S, Epoch
@@ -116,7 +117,8 @@ class GroundCheck:
         codec_flops = CODEC_FLOPS * (spec.value_count + spec.exact_count + work.decoded_value_count)
         flop_s = compute_nominal_ratio(self._scenario, self._log) / ground.flops
         tile_flops = counts @ np.add(work.tile_flops, (work.pass_flops, 0))
-        required_s = tile_flops / work.whole_pass_flops / ground.tiles_per_s
+        absent_work = float(compute_absent_work(spec, counts[0]))
+        required_s = (tile_flops / work.whole_pass_flops - absent_work) / ground.tiles_per_s
         required_s += flop_s * (counts @ np.array(work.parameter_flops) + codec_flops)
         duration_s = ground_round.end_s - ground_round.start_s
         tolerances = {"rel_tol": RELATIVE_TOLERANCE, "abs_tol": TIME_TOLERANCE_S}

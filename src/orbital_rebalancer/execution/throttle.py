@@ -1,6 +1,5 @@
 """What a satellite's processor really finishes under faults of the kind slow_processor."""
 
-import math
 from collections.abc import Callable
 
 from orbital_rebalancer.constellation.true_rates import FactorProfile
@@ -22,4 +21,4 @@ def count_finished_samples(
     if (factor := factors.compute_mean(start_s, end_s)) == 1:
         return None
     cost, work = compute_cost(recipe), (factor * (end_s - start_s) + _TOLERANCE_S) * tiles_per_s
-    return max(math.floor((work - cost.fixed_sample_cost) / cost.sample_cost), 0)
+    return int(cost.count_samples(work))

@@ -163,6 +163,8 @@ class ModelEncoded(HistoryEvent, frozen=True):
     max_error: float
     rms_error: float
     """Of the difference between those and the decoded ones."""
+    loaded_count: int = 0
+    """The whole model's elements that a factory has loaded. 0 before format version 9."""
 
 
 class Trained(SatelliteEvent, frozen=True):

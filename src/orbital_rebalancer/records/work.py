@@ -56,6 +56,11 @@ class TrainerWork(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """The rounded values of the broadcast."""
     whole_model: ModelShape | None = None
     """Set if the round trains a smaller stage of it."""
+    first_tile_flops: tuple[tuple[int, float], ...] = ()
+    """The parts of tile_flops[1] that work on a round's first tiles: (tile count, flops per tile).
+
+    A round with fewer samples is not charged for the absent tiles. Empty before format version 9.
+    """
 
     @property
     def whole_pass_flops(self) -> float:

@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe, Stage
 from orbital_rebalancer.records.work import CODEC_FLOPS, TrainerWork
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.algorithms.factors import count_factor_flops
+from orbital_rebalancer.training.algorithms.factors import count_factor_flops, list_first_tile_flops
 from orbital_rebalancer.training.codecs.packing import count_packed_bytes
 from orbital_rebalancer.training.codecs.shaped_codec import MAX_SEARCH_STEPS
 from orbital_rebalancer.training.models.layout import ParameterLayout
@@ -45,6 +45,25 @@ class RoundCost(NamedTuple):
     """The same step on a satellite."""
     model_share: float = 1.0
     """The stage's share of the whole model's size, and so of a checkpoint or the server's state."""
+    first_tile_costs: tuple[tuple[int, float], ...] = ()
+    """TrainerWork.first_tile_flops in samples of plain SGD. fixed_sample_cost includes them."""
+
+    def compute_work(self, sample_counts: FloatArray | IntArray | float) -> FloatArray:
+        """Return a trainer's time for sample_counts, in samples of plain SGD."""
+        work = self.fixed_sample_cost + self.sample_cost * sample_counts
+        for tile_count, cost in self.first_tile_costs:
+            work = work - cost * np.maximum(tile_count - sample_counts, 0)
+        return np.asarray(work)
+
+    def count_samples(self, work: FloatArray | float) -> FloatArray:
+        """Return the most samples for which compute_work is at most work, or 0."""
+        fixed_cost, sample_cost = self.fixed_sample_cost, self.sample_cost
+        counts = np.maximum(work - fixed_cost, 0) / sample_cost
+        # compute_work is concave, so it is the least of its linear pieces.
+        for tile_count, cost in sorted(self.first_tile_costs, reverse=True):
+            fixed_cost, sample_cost = fixed_cost - tile_count * cost, sample_cost + cost
+            counts = np.maximum(counts, (work - fixed_cost) / sample_cost)
+        return np.asarray(np.floor(counts))
 
     def count_sum_bits(self, term_counts: FloatArray | int) -> FloatArray:
         """Return the size of sums of term_counts updates, which is 0 for none."""
@@ -60,9 +79,12 @@ class GroundCost(NamedTuple):
     fixed_s: float
     commit_s: float
     """The server's step and ground.round_overhead_s, which follow the training."""
+    first_tile_s: tuple[tuple[int, float], ...] = ()
+    """TrainerWork.first_tile_flops in seconds. fixed_s includes them."""
 
     def compute_training_time(self, sample_count: int) -> float:
-        return self.fixed_s + self.sample_s * sample_count
+        absent_s = sum(time_s * max(count - sample_count, 0) for count, time_s in self.first_tile_s)
+        return self.fixed_s + self.sample_s * sample_count - absent_s
 
 
 def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
@@ -82,6 +104,7 @@ def count_trainer_work(recipe: Recipe, layout: ParameterLayout) -> TrainerWork:
         parameter_flops=(sample_flops, round_flops + moment_flops),
         decoded_value_count=broadcast_codec.vector_count * broadcast_codec.model_codec.value_count,
         whole_model=None if recipe.stage is Stage.WHOLE else describe_model(layout, recipe.stage),
+        first_tile_flops=list_first_tile_flops(client),
     )
 
 
@@ -114,7 +137,7 @@ def count_buffer_flops(recipe: Recipe, layout: ParameterLayout, buffer_size: int
 def compute_round_cost(
     recipe: Recipe, layout: ParameterLayout, scenario: Scenario, median_tiles_per_s: float
 ) -> RoundCost:
-    """n samples take a satellite (fixed_sample_cost + sample_cost * n) / its tiles_per_s."""
+    """n samples take a satellite compute_work(n) / its tiles_per_s."""
     _, _, update_codec, broadcast_codec, _ = get_components(layout, recipe)
     ratio, work = compute_nominal_ratio(layout, scenario), count_trainer_work(recipe, layout)
     plane_bits = 8 * count_packed_bytes(update_codec.value_count, 1)
@@ -135,6 +158,9 @@ def compute_round_cost(
         server_s=server_s,
         step_s=server_s * scenario.ground.flops / satellite_flops,
         model_share=get_stage_layout(layout, recipe.stage).size / layout.size,
+        first_tile_costs=tuple(
+            (count, flops / pass_flops) for count, flops in work.first_tile_flops
+        ),
     )
 
 
@@ -150,4 +176,5 @@ def compute_ground_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scena
         sample_s=tile_flop_s * (work.pass_flops + work.tile_flops[0]) + flop_s * sample_flops,
         fixed_s=tile_flop_s * work.tile_flops[1] + flop_s * round_flops,
         commit_s=flop_s * count_server_flops(recipe, layout) + ground.round_overhead_s,
+        first_tile_s=tuple((count, tile_flop_s * flops) for count, flops in work.first_tile_flops),
     )

@@ -78,6 +78,25 @@ def test_wrong_scale_shared_by_the_planner_and_the_log(monkeypatch, field):
     assert get_codes(run_round().check_history()) == {"wrong-training-charge"}
 
 
+@pytest.mark.parametrize(
+    ("factor", "expected_codes"),
+    [(1, set()), (1.1, {"training-too-fast"}), (0, {"wrong-training-charge"})],
+)
+def test_round_of_two_samples_is_charged_the_factors_of_two_tiles(
+    monkeypatch, factor, expected_codes
+):
+    compute_round_cost = strategy.compute_round_cost
+
+    def compute_other_cost(*arguments):
+        cost = compute_round_cost(*arguments)
+        costs = tuple((count, factor * value) for count, value in cost.first_tile_costs)
+        return cost._replace(first_tile_costs=costs)
+
+    monkeypatch.setattr(strategy, "compute_round_cost", compute_other_cost)
+    overrides = {"training.algorithm": "local_muon", "training.samples_per_round": 2}
+    assert get_codes(run_round(overrides=overrides).check_history()) == expected_codes
+
+
 def test_uncharged_round_overhead():
     def shorten_round(schedule):
         return msgspec.structs.replace(schedule, deadline_s=schedule.hops["end_s"].max() + 0.2)

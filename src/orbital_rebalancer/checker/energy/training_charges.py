@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.checker.energy.charges import RELATIVE_TOLERANCE, compute_nominal_ratio
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S
@@ -39,6 +39,15 @@ def check_training_charges(
                 findings.add_violation("wrong-training-charge", f"epoch {epoch.number}: {error}")
 
 
+def compute_absent_work(spec: RoundSpec | None, sample_counts: IntArray | int) -> FloatArray:
+    """Return the part of fixed_sample_cost that is for first tiles beyond sample_counts."""
+    absent = np.zeros(np.shape(sample_counts))
+    if spec and (work := spec.trainer_work):
+        for tile_count, flops in work.first_tile_flops:
+            absent += np.maximum(tile_count - sample_counts, 0) * flops / work.whole_pass_flops
+    return absent
+
+
 def _collect_speed_factors(log: LogReplay) -> dict[int, dict[int, float]]:
     """Return, by a commit's id, the factor in each slow satellite's last report on its chain."""
     factors: dict[int, dict[int, float]] = {}
@@ -60,6 +69,11 @@ def _describe_wrong_costs(spec: RoundSpec, samples_per_flop: float) -> str:
     codec_flops = CODEC_FLOPS * (spec.value_count + spec.exact_count + work.decoded_value_count)
     if not spec.server_flops >= codec_flops:
         return f"the server's {spec.server_flops:g} operations omit the codecs' {codec_flops}"
+    first_flops = sum(abs(tile_count * flops) for tile_count, flops in work.first_tile_flops)
+    if not first_flops <= work.tile_flops[1] * (1 + RELATIVE_TOLERANCE):
+        return (
+            f"the first tiles take {first_flops:g} of a round's {work.tile_flops[1]:g} operations"
+        )
     for name, cost, tile_flops, parameter_flops in zip(
         ("sample_cost", "fixed_sample_cost"),
         (spec.sample_cost, spec.fixed_sample_cost),
@@ -76,7 +90,8 @@ def _describe_wrong_costs(spec: RoundSpec, samples_per_flop: float) -> str:
 def _describe_long_training(spec: RoundSpec, schedule: Schedule, tiles_per_s: FloatArray) -> str:
     """contributions.py reports a training that is too short."""
     satellites = schedule.training["satellite"]
-    work = spec.fixed_sample_cost + spec.sample_cost * schedule.sample_counts[satellites].sum(1)
+    counts = schedule.sample_counts[satellites].sum(1)
+    work = spec.fixed_sample_cost + spec.sample_cost * counts - compute_absent_work(spec, counts)
     durations_s = schedule.training["end_s"] - schedule.training["start_s"]
     excess_s = durations_s - work / tiles_per_s[satellites]
     if excess_s.max(initial=0) <= TIME_TOLERANCE_S:

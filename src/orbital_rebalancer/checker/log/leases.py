@@ -56,8 +56,10 @@ class LeaseCheck:
         self._encodings = {event.data_hash: event for event in history.list_events(ModelEncoded)}
         element_counts = (event.element_count for event in self._encodings.values())
         self._model_byte_count = 4 * max(element_counts, default=0)
+        loaded_count = max((event.loaded_count for event in self._encodings.values()), default=0)
         is_pretrained = any(event.is_pretrained for event in self._encodings.values())
-        self._needs_initial_weights = is_pretrained and not is_preinstalled
+        self._needs_initial_weights = (is_pretrained or loaded_count > 0) and not is_preinstalled
+        self._initial_byte_count = self._model_byte_count if is_pretrained else 4 * loaded_count
         self._empty_broadcast_hashes = {
             epoch.spec.broadcast_hash
             for epoch in log.epochs
@@ -144,6 +146,7 @@ class LeaseCheck:
         # The state is in the stage of its round, whose broadcast has as many values.
         encoding = self._encodings.get(spec.broadcast_hash) if spec else None
         byte_count = 4 * encoding.element_count if encoding else self._model_byte_count
+        byte_count = byte_count if round_epoch else self._initial_byte_count
         return self._has_tensor(node, round_epoch, byte_count, start_s, time_s)
 
     def _has_version(self, node: int, round_epoch: int, lease_s: float, time_s: float) -> bool:

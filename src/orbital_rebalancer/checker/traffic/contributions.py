@@ -6,6 +6,7 @@ from itertools import chain, pairwise
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.checker.energy.training_charges import compute_absent_work
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.events import History
 from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S, Epoch
@@ -100,7 +101,12 @@ def _check_speeds(
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
     specs = [epoch.spec for epoch in epochs]
     costs = np.reshape([_get_costs(spec) for spec in specs], (-1, 2))
-    fixed_costs, sample_costs = costs[trainings["epoch"] - epochs[0].number].T
+    indices = trainings["epoch"] - epochs[0].number
+    fixed_costs, sample_costs = costs[indices].T
+    for index, spec in enumerate(specs):
+        if spec and spec.trainer_work and spec.trainer_work.first_tile_flops:
+            rows = indices == index
+            fixed_costs[rows] -= compute_absent_work(spec, trainings["sample_count"][rows])
     is_too_fast = fixed_costs + sample_costs * trainings["sample_count"] > max_counts
     for row, duration_s in zip(trainings[is_too_fast], durations_s[is_too_fast], strict=True):
         findings.add_violation(

@@ -265,8 +265,7 @@ class SessionScheduler:
             spare_j = max(spare_j - session.slice_s * receive_w, 0.0)
             further_count = spare_j / sample_j if sample_j else max_count
             session.sample_count = int(min(min_count + further_count, max_count))
-            work = cost.fixed_sample_cost + cost.sample_cost * session.sample_count
-            session.training_s = float(work / speed)
+            session.training_s = float(cost.compute_work(session.sample_count) / speed)
 
     def _find_earliest_arrival_s(self, session: _Session) -> float:
         """Return the report_arrival_s of session without its slice."""

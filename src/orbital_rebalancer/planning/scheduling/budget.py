@@ -42,13 +42,12 @@ MAX_DOWNLINK_CAPACITY_SHARE = 0.05
 
 def count_samples(cost: RoundCost, work: FloatArray) -> FloatArray:
     """Return the samples that fit into work, which is in samples of plain SGD."""
-    return np.asarray(np.floor(np.maximum(work - cost.fixed_sample_cost, 0) / cost.sample_cost))
+    return cost.count_samples(work)
 
 
 def compute_work(cost: RoundCost, sample_totals: FloatArray | IntArray | float) -> FloatArray:
     """Return the arithmetic of training on sample_totals, in samples of plain SGD."""
-    work = cost.fixed_sample_cost + cost.sample_cost * sample_totals
-    return np.asarray(np.where(sample_totals > 0, work, 0.0))
+    return np.asarray(np.where(sample_totals > 0, cost.compute_work(sample_totals), 0.0))
 
 
 def compute_radio_energy(world: World, hops: RecordArray) -> FloatArray:

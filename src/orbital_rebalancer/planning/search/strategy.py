@@ -99,7 +99,7 @@ class Strategy:
 
         layout = profile.layout
         self.omits_frozen = omits_frozen or bool(layout.preinstalled and layout.frozen)
-        self._needs_uplink = layout.needs_uplink
+        self._layout = layout
         self.max_span_s = MAX_SATELLITE_SECONDS / max(world.satellite_count, 100)
         ground_recipes, orbit_recipes = (
             {
@@ -265,8 +265,10 @@ class Strategy:
         """Return the size of the model in a new lease. The holder may have the initial one."""
         if snapshot.has_kept_model:
             return 0.0
-        size_ratio = self._needs_uplink or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
+        size_ratio = self._layout.needs_uplink or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
         size_ratio *= self.get_current_option(state).demand.cost.model_share
+        segments = self._layout.list_uplinked_segments(snapshot.round_count)
+        size_ratio += sum(segment.size for segment in segments) / self._layout.size
         return size_ratio * 8 * self.scenario.training.model_bytes
 
     def get_policy_name(self, decision: Decision) -> str:

@@ -44,6 +44,7 @@ def describe_encoding(
         element_count,
         *measure_vector(exact),
         *measure_vector(decoded - exact),
+        sum(segment.size for segment in layout.loaded_segments),
     )
 
 

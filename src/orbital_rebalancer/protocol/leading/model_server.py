@@ -176,10 +176,14 @@ class ModelServer:
             describe_encoding(layout, data, CHECKPOINT_BITS, digest.published_hash, *models)
         )
 
-    def _decode_checkpoint(self, checkpoint: bytes) -> ServerState:
+    def _decode_checkpoint(
+        self, checkpoint: bytes, initial: Float32Array | None = None
+    ) -> ServerState:
+        """initial supplies the frozen weights. The default is this node's own version 0."""
+        initial = self._config.initialize() if initial is None else initial
         stage = find_checkpoint_stage(self._layout, len(checkpoint), CHECKPOINT_BITS)
         layout, data = get_stage_layout(self._layout, stage), np.frombuffer(checkpoint, np.uint8)
-        initial = project_parameters(self._layout, stage, self._config.initialize())
+        initial = project_parameters(self._layout, stage, initial)
         parameters = decode_checkpoint(layout, data, CHECKPOINT_BITS, initial)
         return label_state(initialize_state(parameters), stage)
 
@@ -187,20 +191,28 @@ class ModelServer:
         """Return the model for a lease's holder. It may have the initial one already."""
         if self._layout.needs_uplink:
             return get_published_parameters(self.state).tobytes()
-        if round_count == 0:
-            return b""
-        yield from self.publish_checkpoint(weights := self.encode_checkpoint())
-        return weights
+        checkpoint, segments = b"", self._layout.list_uplinked_segments(round_count)
+        if round_count:
+            yield from self.publish_checkpoint(checkpoint := self.encode_checkpoint())
+        if not segments:
+            return checkpoint
+        initial = self._config.initialize()
+        return b"".join([*(segment.read(initial).tobytes() for segment in segments), checkpoint])
 
     def restart_from_weights(self, weights: bytes, round_count: int) -> None:
         """Start with an empty optimizer from the result of publish_weights."""
         if self._layout.needs_uplink:
             parameters = np.frombuffer(weights, np.float32).copy()
             self._restart_optimizer(initialize_state(parameters), round_count)
-        elif round_count:
-            self.restart_from_checkpoint(weights, round_count)
+            return
+        initial, offset = self._config.initialize(), 0
+        for segment in self._layout.list_uplinked_segments(round_count):
+            segment.write(initial, np.frombuffer(weights, np.float32, segment.size, offset))
+            offset += segment.size * initial.itemsize
+        if round_count:
+            self._restart_optimizer(self._decode_checkpoint(weights[offset:], initial), round_count)
         else:
-            self._restart_optimizer(initialize_state(self._config.initialize()), 0)
+            self._restart_optimizer(initialize_state(initial), 0)
 
     def restart_from_checkpoint(self, checkpoint: bytes, round_count: int) -> None:
         self._restart_optimizer(self._decode_checkpoint(checkpoint), round_count)

@@ -62,7 +62,8 @@ def build_epoch_period(epoch: LoggedEpoch, start_s: float, contacts: RecordArray
     }
     time_use, reserved_hops = TimeUse(), epoch.previous.ledger.transfers.hops
     if not has_failed:
-        time_use = split_epoch_time(schedule, planned_end_s, contacts, reserved_hops)
+        has_step = epoch.commit.get_round() is not None
+        time_use = split_epoch_time(schedule, planned_end_s, contacts, reserved_hops, has_step)
     if schedule.exchange and schedule.recipe:  # The three phases of FedBuff overlap.
         phases = Phases(training_s=planned_end_s - schedule.start_s)
     elif epoch.commit.get_round() is None:

@@ -7,9 +7,11 @@ import msgspec
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.factors import (
     FactorEstimator,
+    FirstTilesClient,
     count_factor_flops,
     get_factor_shapes,
     list_blocks,
+    list_first_tile_flops,
     unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
@@ -21,7 +23,7 @@ MAX_FACTOR_SIZE = 320
 
 
 @dataclass
-class FactorReporter(ClientAlgorithm):
+class FactorReporter(FirstTilesClient):
     """After training, it passes a few of the round's tiles through the model again.
 
     That pass yields only the factors. Its gradient is discarded, so no tile counts twice.
@@ -46,8 +48,13 @@ class FactorReporter(ClientAlgorithm):
 
     def count_flops(self) -> tuple[float, float]:
         sample_flops, round_flops = self.inner.count_flops()
-        estimation = count_factor_flops(self.layout, self.recipe).estimation
-        return sample_flops, round_flops + TILE_COUNT * (self.layout.sample_flops + estimation)
+        return sample_flops, round_flops + TILE_COUNT * self._count_pass_flops()
+
+    def list_first_tile_flops(self) -> tuple[tuple[int, float], ...]:
+        return *list_first_tile_flops(self.inner), (TILE_COUNT, self._count_pass_flops())
+
+    def _count_pass_flops(self) -> float:
+        return self.layout.sample_flops + count_factor_flops(self.layout, self.recipe).estimation
 
     def count_parameter_flops(self) -> tuple[float, float]:
         return self.inner.count_parameter_flops()

@@ -4,6 +4,7 @@ A side longer than Recipe.max_factor_size gets a block-diagonal factor.
 """
 
 import itertools
+from abc import abstractmethod
 from collections import Counter
 from functools import cache
 from typing import NamedTuple
@@ -12,7 +13,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.training.algorithms.interface import LocalTask
+from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
 from orbital_rebalancer.training.models.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.models.model import Tensors, TensorShapes
 
@@ -86,6 +87,18 @@ def get_layer_ratio(layout: ParameterLayout, recipe: Recipe, matrix: Matrix) -> 
     if matrix is layout.matrices[-1]:
         return recipe.last_layer_ratio
     return recipe.first_layer_ratio if matrix is layout.matrices[0] else 1.0
+
+
+class FirstTilesClient(ClientAlgorithm):
+    """A client whose operations per round include work on each of the round's first tiles."""
+
+    @abstractmethod
+    def list_first_tile_flops(self) -> tuple[tuple[int, float], ...]:
+        """Return TrainerWork.first_tile_flops."""
+
+
+def list_first_tile_flops(client: ClientAlgorithm) -> tuple[tuple[int, float], ...]:
+    return client.list_first_tile_flops() if isinstance(client, FirstTilesClient) else ()
 
 
 class FactorEstimator:

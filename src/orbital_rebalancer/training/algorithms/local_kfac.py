@@ -11,17 +11,18 @@ from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.factors import (
     INPUT_AXIS,
     FactorEstimator,
+    FirstTilesClient,
     apply_inverses,
     count_factor_flops,
     count_refresh_steps,
     get_layer_ratio,
     list_blocks,
 )
-from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
+from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.models.model import Tensors
 
 
-class LocalKfac(ClientAlgorithm):
+class LocalKfac(FirstTilesClient):
     """Every refresh_samples, the factors are replaced by those of the latest batches.
 
     The first step has no earlier batches, so it takes that many samples as one batch.
@@ -85,9 +86,14 @@ class LocalKfac(ClientAlgorithm):
 
     def count_flops(self) -> tuple[float, float]:
         estimation = count_factor_flops(self.layout, self.recipe).estimation
+        ((tile_count, flops),) = self.list_first_tile_flops()
+        return estimation - flops, tile_count * flops
+
+    def list_first_tile_flops(self) -> tuple[tuple[int, float], ...]:
+        """This completes the factors of the first window, beyond every sample's share."""
+        estimation = count_factor_flops(self.layout, self.recipe).estimation
         period, window = self._plan_factor_steps()
-        share = window / period  # The fixed part completes the first window.
-        return share * estimation, (1 - share) * window * self.recipe.batch_size * estimation
+        return ((window * self.recipe.batch_size, (1 - window / period) * estimation),)
 
     def count_parameter_flops(self) -> tuple[float, float]:
         flops, (period, _) = count_factor_flops(self.layout, self.recipe), self._plan_factor_steps()

@@ -11,13 +11,14 @@ import numpy as np
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.factors import (
     FactorEstimator,
+    FirstTilesClient,
     apply_inverses,
     count_factor_flops,
     count_refresh_steps,
     get_layer_ratio,
     list_blocks,
 )
-from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
+from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.models.layout import Matrix
 from orbital_rebalancer.training.models.model import Tensors
 
@@ -44,7 +45,7 @@ def _scale_norm(values: Float32Array, norm: float) -> Float32Array:
     return values * np.float32(norm / (float(np.linalg.norm(values)) + 1e-20))
 
 
-class LocalMuon(ClientAlgorithm):
+class LocalMuon(FirstTilesClient):
     """A step moves each output's weights by learning_rate in root-mean-square length.
 
     The first batch of every refresh_samples also updates the factors.
@@ -91,8 +92,13 @@ class LocalMuon(ClientAlgorithm):
 
     def count_flops(self) -> tuple[float, float]:
         estimation = count_factor_flops(self.layout, self.recipe).estimation
-        share = 1 / count_refresh_steps(self.recipe)  # The fixed part completes the first batch.
-        return share * estimation, (1 - share) * self.recipe.batch_size * estimation
+        ((tile_count, flops),) = self.list_first_tile_flops()
+        return estimation - flops, tile_count * flops
+
+    def list_first_tile_flops(self) -> tuple[tuple[int, float], ...]:
+        """This completes the factors of the first batch, beyond every sample's share."""
+        estimation = count_factor_flops(self.layout, self.recipe).estimation
+        return ((self.recipe.batch_size, (1 - 1 / count_refresh_steps(self.recipe)) * estimation),)
 
     def count_parameter_flops(self) -> tuple[float, float]:
         flops, batch_size = count_factor_flops(self.layout, self.recipe), self.recipe.batch_size

@@ -152,6 +152,8 @@ class ParameterLayout:
     """The forward pass's share of sample_flops."""
     loaded_names: tuple[str, ...] = ()
     """The matrices that the factory does not draw from the seed. Whitening keeps them."""
+    loaded_segments: tuple[Segment, ...] = ()
+    """In the whole model's vector, the tensors that follow neither from the seed nor a pattern."""
     detached_offsets: tuple[int, ...] = ()
     """Of the tensors outside the traced autograd graph. They decay only if they get a gradient."""
     crops: tuple[Crop, ...] = ()
@@ -172,8 +174,20 @@ class ParameterLayout:
 
     @property
     def needs_uplink(self) -> bool:
-        """Whether the initial weights are not preinstalled, and do not follow from the seed."""
+        """Whether a lease carries the whole vector: it is pretrained, and not preinstalled."""
         return self.is_pretrained and self.preinstalled is None
+
+    def list_uplinked_segments(self, round_count: int) -> tuple[Segment, ...]:
+        """Return the loaded tensors that a lease carries, unless it carries the whole vector.
+
+        After the first round its checkpoint has all but the frozen ones.
+        """
+        if self.is_pretrained or self.preinstalled is not None:
+            return ()
+        if not (round_count and self.loaded_segments):
+            return self.loaded_segments
+        trained = {span.start for part in self.trainable + self.buffers for span in part.ranges}
+        return tuple(part for part in self.loaded_segments if part.offset not in trained)
 
     def get_preinstalled_vector(self) -> Float32Array:
         if self.preinstalled is None:

@@ -23,6 +23,11 @@ class LoadedWeights(NamedTuple):
     """Whether the wholly equal ones are most of the weights, or most of the matrices."""
     signatures: WeightSignatures
     """Of the parameters, buffers and array attributes that are equal for every seed, and not 0."""
+    tensor_names: frozenset[str]
+    """The parameters and buffers that are at least partly equal, and no pattern.
+
+    It is empty unless one of them is a matrix.
+    """
 
 
 class AdvancingGenerators(torch.overrides.TorchFunctionMode):
@@ -47,9 +52,7 @@ def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> Load
         weight_balance += int(values.count_nonzero()) * (1 if is_loaded else -1)
         if is_loaded:
             names.append(name)
-            matrix_balance += (
-                len(set(values[:SAMPLED_VALUE_COUNT].tolist())) > MAX_PATTERN_VALUE_COUNT
-            )
+            matrix_balance += not _is_pattern(tensor)
         else:
             matrix_balance -= 1
             if not is_format_8_reading() and _is_partly_loaded(tensor, other_state.get(name)):
@@ -62,7 +65,20 @@ def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> Load
         and values.any()
         and np.array_equal(values, other_arrays[name], equal_nan=True)
     }
-    return LoadedWeights(tuple(names), weight_balance > 0 or matrix_balance > 0, signatures)
+    tensor_names = frozenset(
+        name
+        for name, tensor in get_state(module).items()
+        if (name in names or name in signatures) and not _is_pattern(tensor)
+    )
+    if is_format_8_reading() or tensor_names.isdisjoint(names):
+        tensor_names = frozenset()
+    is_pretrained = weight_balance > 0 or matrix_balance > 0
+    return LoadedWeights(tuple(names), is_pretrained, signatures, tensor_names)
+
+
+def _is_pattern(tensor: torch.Tensor) -> bool:
+    values = tensor.detach().to_dense().reshape(-1)[:SAMPLED_VALUE_COUNT]
+    return len(set(values.tolist())) <= MAX_PATTERN_VALUE_COUNT
 
 
 def _is_partly_loaded(weight: torch.Tensor, other: torch.Tensor | None) -> bool:

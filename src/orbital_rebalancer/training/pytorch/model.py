@@ -63,7 +63,7 @@ from orbital_rebalancer.training.pytorch.probing import (
 from orbital_rebalancer.training.pytorch.profiling import profile_layout
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
 from orbital_rebalancer.training.pytorch.tied_model import TiedTorchModel, verify_kernels
-from orbital_rebalancer.training.pytorch.tracing import trace_layout
+from orbital_rebalancer.training.pytorch.tracing import list_segments, trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3
@@ -134,6 +134,11 @@ class TorchModel:
                 layout,
                 has_batch_statistics=has_batch_statistics,
                 is_pretrained=self._loaded.is_pretrained,
+                loaded_segments=tuple(
+                    part
+                    for part in list_segments(tensors)
+                    if part.name in self._loaded.tensor_names
+                ),
                 detached_offsets=() if is_legacy else layout.detached_offsets,
                 loaded_names=tuple(
                     name.removesuffix(".weight") for name in self._loaded.matrix_names

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
+from itertools import accumulate
 from typing import NamedTuple
 
 import torch
@@ -28,6 +29,12 @@ class _Call(NamedTuple):
     forward_flops: int
 
 
+def list_segments(tensors: Mapping[str, torch.Tensor]) -> list[Segment]:
+    """Return the range of each tensor in their concatenation."""
+    sizes = [tensor.numel() for tensor in tensors.values()]
+    return list(map(Segment, tensors, accumulate(sizes, initial=0), sizes))
+
+
 def trace_layout(
     module: nn.Module, tensors: Mapping[str, torch.Tensor], images: torch.Tensor
 ) -> tuple[ParameterLayout, list[ObservedLayer]]:
@@ -40,10 +47,8 @@ def trace_layout(
     calls, logits = _record_calls(module, images)
     smaller_calls, _ = _record_calls(module, images[1:])
     use_counts = _count_uses(logits)
-    offsets, size = {}, 0
-    for name, tensor in tensors.items():
-        offsets[name] = size
-        size += tensor.numel()
+    segments = {segment.name: segment for segment in list_segments(tensors)}
+    offsets = {name: segment.offset for name, segment in segments.items()}
     unassigned = {
         name: tensor for name, tensor in tensors.items() if tensor.requires_grad and tensor.numel()
     }
@@ -82,9 +87,8 @@ def trace_layout(
         matrices.append((call_order.get(layer, -1), matrix))
         if batch_axis is not None:
             observed_layers.append(ObservedLayer(layer, matrix, batch_axis))
-    segments = {name: Segment(name, offsets[name], tensors[name].numel()) for name in tensors}
     layout = ParameterLayout(
-        size=size,
+        size=sum(segment.size for segment in segments.values()),
         class_count=logits.shape[1],
         sample_flops=max(flops, 6 * sum(tensor.numel() for tensor in unassigned.values())),
         matrices=tuple(matrix for _, matrix in sorted(matrices, key=lambda pair: pair[0])),
