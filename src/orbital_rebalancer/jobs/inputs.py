@@ -34,6 +34,11 @@ from orbital_rebalancer.prediction.scope import (
 from orbital_rebalancer.scenario.faults import Fault, list_unknown_fault_columns, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
+from orbital_rebalancer.training.augmentation import (
+    GROUND_JITTER_SCALE,
+    MAX_JITTER_ERROR,
+    estimate_jitter_error,
+)
 from orbital_rebalancer.training.models.initial_split import (
     adopt_initial_split,
     build_with_split_check,
@@ -123,7 +128,15 @@ class Inputs:
             None if table_counts is None else table_counts.tolist(),
             measure_regions(self.scenario.data, self.dataset, self.label_counts, self.world),
             imaging=build_imaging_plan(captures, is_even) if captures else None,
+            tolerates_color_jitter=self._tolerates_color_jitter(),
         )
+
+    def _tolerates_color_jitter(self) -> bool:
+        if not self.scenario.ground.tiles_per_s:
+            return True
+        spec, tiles = self.dataset.spec, self.dataset.validation
+        error = estimate_jitter_error(spec, tiles.tiles, tiles.labels, GROUND_JITTER_SCALE)
+        return error <= MAX_JITTER_ERROR
 
     def with_limits(self, scenario: Scenario) -> Self:
         """Return these inputs for a scenario that has other stopping limits. No file is read."""

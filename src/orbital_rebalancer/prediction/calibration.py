@@ -67,6 +67,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """None if the images of all regions are alike."""
     imaging: ImagingPlan | None = None
     """Set if the satellites capture their tiles during the job."""
+    tolerates_color_jitter: bool = True
+    """False if the ground may train, and its color jitter would confuse two classes."""
 
 
 def read_profile(directory: RunDirectory) -> JobProfile:

@@ -1,5 +1,6 @@
 """Random flips, rotations, shifts, crops and colors, which make a repeated tile a new sample."""
 
+import math
 from functools import cache
 
 import msgspec
@@ -10,6 +11,10 @@ from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.datasets.spec import TileSpec
 
 BAND_JITTER_RATIO = 0.4
+GROUND_JITTER_SCALE = 0.05
+"""The color jitter of tiles that the ground reuses."""
+MAX_JITTER_ERROR = 0.1
+"""The most that color jitter may add to the confusion of two classes' band means."""
 
 
 @cache
@@ -51,6 +56,29 @@ def jitter_colors(
     noise = noise + BAND_JITTER_RATIO * rng.normal(size=(len(tiles), spec.band_count, 1))
     pixels += np.rint(scale * noise * pixels.mean(2, keepdims=True)).astype(np.float32)
     return pixels.clip(0, 255).astype(np.uint8).transpose(0, 2, 1).reshape(tiles.shape)
+
+
+def estimate_jitter_error(
+    spec: TileSpec, tiles: ByteArray, labels: IntArray, scale: float
+) -> float:
+    """Return the most that jitter_colors adds to the error between two classes' band means.
+
+    The error is that of the linear discriminant of two normal distributions.
+    """
+    colors, identity = spec.to_images(tiles).mean((1, 2)), np.eye(spec.band_count)
+    groups = [colors[labels == label] for label in np.unique(labels)]
+    means = np.array([group.mean(0) for group in groups])
+    covariances = np.array([np.cov(group.T, bias=True) + 1e-6 * identity for group in groups])
+    added_error = 0.0
+    for index in range(1, len(groups)):
+        offsets, centers = means[:index] - means[index], (means[:index] + means[index]) / 2
+        noise = centers[:, :, None] * centers[:, None] * (1 + BAND_JITTER_RATIO**2 * identity)
+        spread, errors = (covariances[:index] + covariances[index]) / 2, []
+        for covariance in (spread, spread + scale**2 * noise):
+            squares = (offsets * np.linalg.solve(covariance, offsets[..., None])[..., 0]).sum(1)
+            errors.append([math.erfc(math.sqrt(abs(square) / 8)) / 2 for square in squares])
+        added_error = max(added_error, float(np.diff(errors, axis=0).max()))
+    return added_error
 
 
 @cache

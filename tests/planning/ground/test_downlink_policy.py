@@ -7,6 +7,7 @@ from support.scheduling_worlds import build_planner, build_table_world, connect_
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.capture import ImagingPlan
+from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.planning.ground import planner as ground_planner
 from orbital_rebalancer.planning.ground.choice import SitePlanner, add_ground_site, explain_job
@@ -146,3 +147,26 @@ def test_reused_tiles_get_more_regularization_unless_the_scenario_sets_it(weight
     assert (first.color_jitter, first.shifts) == (0, False)
     assert last.color_jitter and last.shifts
     assert last.weight_decay == (weight_decay or SHAMPOO_REUSE_SETTINGS["weight_decay"])
+
+
+@pytest.mark.parametrize(("spread", "has_jitter"), [(1, False), (20, True)])
+def test_ground_jitters_only_colors_that_vary_as_much_within_a_class(tmp_path, spread, has_jitter):
+    """The classes differ by 3% in brightness."""
+    labels, rng = np.arange(600) % 3, np.random.default_rng(0)
+    colors = rng.normal(170 + 5 * labels[:, None], spread, (len(labels), 3))
+    images = colors[:, None, None] + rng.normal(0, 3, (len(labels), 8, 8, 3))
+    np.savez(tmp_path / "images.npz", images=images.clip(0, 255).astype("uint8"), labels=labels)
+    overrides = {
+        "constellation.planes": 1,
+        "data.source": str(tmp_path / "images.npz"),
+        "data.skew": "iid",
+        "data.tile_size": 8,
+        "data.tiles_per_satellite": 25,
+        "planner.pilot": False,
+    }
+    inputs = load_inputs(load_scenario(overrides=SETTINGS | overrides))
+    planner = build_chain_planner()
+    tolerates_jitter = inputs.profile.tolerates_color_jitter
+    planner.profile = replace(planner.profile, tolerates_color_jitter=tolerates_jitter)
+    *_, last = (schedule.recipe for schedule in roll_out(planner, 400)[0] if schedule.ground_round)
+    assert last.shifts and bool(last.color_jitter) == has_jitter

@@ -75,7 +75,8 @@ class GroundRollout:
             self._limit_ratio(time_ratio) * counts, self._tile_counts
         )
         total = min(REFERENCE_SAMPLE_COUNT, held_counts.sum())
-        held_counts = JITTER_TILE_RATIO * held_counts[None]
+        ratio = JITTER_TILE_RATIO if self._planner.profile.tolerates_color_jitter else 1.0
+        held_counts = ratio * held_counts[None]
         round_count = predict_held_rounds(self._predictor, held_counts, total, "quota")
         return float(time_ratio * self._sample_count / (SAMPLE_RATIO * total * round_count))
 

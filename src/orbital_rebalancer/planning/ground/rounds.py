@@ -14,6 +14,8 @@ from orbital_rebalancer.records.ground import GroundRound
 from orbital_rebalancer.records.recipe import EXACT_BITS, Recipe, Stage
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.augmentation import GROUND_JITTER_SCALE
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 from orbital_rebalancer.training.cost import compute_ground_cost
 from orbital_rebalancer.training.deep_recipes import is_deep
@@ -35,7 +37,7 @@ MIN_ROUND_SHARE = 0.01
 """A round has at least this share of all earlier samples, which bounds the number of rounds."""
 MAX_IDLE_SHARE = 0.05
 """Without further tiles, a round follows the last one after this share of the mission time."""
-REUSE_SETTINGS: dict[str, Any] = {"replay_share": 0.0, "color_jitter": 0.05}
+REUSE_SETTINGS: dict[str, Any] = {"replay_share": 0.0}
 SHAMPOO_REUSE_SETTINGS = {"weight_decay": 0.12, "rate_decay": 0.04}
 """Both apply once the tiles are reused, unless the scenario has a key for them."""
 SAMPLE_STREAM = 0x6D
@@ -70,6 +72,9 @@ class RoundScheduler:
         recipes = list_recipes(replace(scenario, training=training), layout, is_led_from_orbit=True)
         recipe = recipes[0]
         settings = REUSE_SETTINGS | {"shifts": recipe.augments}
+        is_declared = "color_jitter" in load_algorithm(recipe.algorithm).defaults
+        if profile.tolerates_color_jitter and not is_declared:
+            settings["color_jitter"] = GROUND_JITTER_SCALE
         if recipe.algorithm == "shampoo" and not is_deep(layout):
             settings |= SHAMPOO_REUSE_SETTINGS
         self._reuse_settings = {
