@@ -59,7 +59,15 @@ loaded the machine and its disk, so the noise exceeds any difference but the in-
 | `processes`, CPU s | 44.6, 67.9, 66.4 | 53.4, 70.6, 63.4 |
 | `in-process`, wall-clock s | 31.0 (it filled the cache), 19.2, 15.6 | 19.0, 23.5, 17.9 |
 
-The in-process engine thus loses 2 to 4 s there, of which the first syncs of 600 stores are a part. A job with scheduled faults
+Those runs turned out to have an unlimited number of BLAS threads. This repetition has one, and lacked the time for its last pair:
+
+| Engine | Before | After |
+|---|---|---|
+| `processes` on three cores, wall-clock s | 24.3, 25.8, 25.2 | 26.3, 26.0 |
+| `processes`, CPU s | 60.0, 60.3, 57.2 | 62.2, 63.2 |
+| `in-process` on one core, wall-clock s | 20.8, 21.7, 19.2 | 25.5, 25.6 |
+
+Real processes thus lose about 4%, and the in-process engine about 5 s or a quarter, of which the first syncs of 600 stores are a part. A job with scheduled faults
 also syncs each account in turn, which was not measured. The experiment on three machines was not repeated.
 
 ## What is left
