@@ -46,6 +46,8 @@ class Boundary(NamedTuple):
     """The coordinator outage of the epoch so far."""
     unused_snapshots: Sequence[tuple[str, int]] = ()
     """The snapshots for a role's fault that has fired. Those that it restored no longer exist."""
+    all_paused: frozenset[int] = frozenset()
+    """Like paused, with the nodes of the other hosts."""
 
 
 class FaultCheckpoint(msgspec.Struct, frozen=True):
@@ -182,6 +184,8 @@ class FaultSchedule:
         unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
+        fired = (self._active[key] for _, key in due if key in self._fired_ids)
+        pauses = [fault for fault in fired if fault.kind == "pause" and fault.end_s > start_s]
         self._advance_outages(previous_s, reached_s, deadline_s, boundary)
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
@@ -204,6 +208,7 @@ class FaultSchedule:
             snapshots=[snapshot for snapshot in snapshots if snapshot not in applied],
             fired=[item for item in boundary.fired if (item[0], item[2]) not in applied],
             paused=boundary.paused - boundary.dead,
+            all_paused=frozenset(node for fault in pauses for node in fault.targets),
             leader_fault=leader_fault,
             outage_s=sum(self._outages_s.get(epoch, {}).values(), 0.0),
             unused_snapshots=[

@@ -18,7 +18,7 @@ from orbital_rebalancer.transport.poller import Poller
 
 MAX_FRAME_BYTES = 2**29
 MAX_QUEUE_BYTES = 2**30
-"""A connection whose peer leaves more than this unread fails."""
+"""A connection whose peer leaves more than this unread fails. Senders wait for a running peer."""
 MAX_COPIED_FRAME_BYTES = 2**19
 """Copying a larger frame behind the bytes before it takes longer than a second write."""
 READ_BYTES = 2**16

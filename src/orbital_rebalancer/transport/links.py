@@ -6,6 +6,8 @@ from orbital_rebalancer.transport.connection import Connection, PeerRoute
 from orbital_rebalancer.transport.poller import Poller
 
 MAX_IDLE_LINK_COUNT = 16
+WINDOW_BYTES = 2**25
+"""While more than this is unsent to a running peer, its sender waits."""
 
 
 class OutboundLinks:
@@ -37,6 +39,13 @@ class OutboundLinks:
 
     def has_unsent_bytes(self) -> bool:
         return any(connection.unsent_byte_count for connection in self._connections.values())
+
+    def is_congested(self, endpoint: int) -> bool:
+        """Whether the sender should wait before it queues another frame for endpoint."""
+        connection = self._connections.get(endpoint)
+        if connection is None or connection.unsent_byte_count <= WINDOW_BYTES:
+            return False
+        return self._get_exclusion_count(endpoint) == self._exclusion_counts.get(endpoint, 0)
 
     def queue_frame(self, endpoint: int, frame: bytes) -> None:
         """Queue frame for endpoint until the next flush."""

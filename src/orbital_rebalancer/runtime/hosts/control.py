@@ -171,6 +171,8 @@ class ArmedFaults(msgspec.Struct, frozen=True):
 
     tag: Tag
     faults: list[Fault]
+    paused: frozenset[int] = frozenset()
+    """The nodes of all hosts that read nothing under tag."""
 
 
 class FetchHistory(msgspec.Struct, frozen=True, tag=True):

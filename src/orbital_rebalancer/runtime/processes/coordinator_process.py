@@ -204,9 +204,22 @@ class CoordinatorProcess:
                 self._background = asyncio.gather(*filter(None, (self._background, task)))
             case effects.JoinBackground():
                 await self._join_background()
+            case effects.Send() if self._links.is_congested(effect.target):
+                await self._wait_for_link(effect.target)
+                self._executor.execute_effect(effect)
             case _:
                 return self._executor.execute_effect(effect)
         return None
+
+    async def _wait_for_link(self, satellite: int) -> None:
+        """Wait until satellite has taken all but a window of its frames, or is down."""
+        self._flush_buffers()
+        links, executor = self._links, self._executor
+        await self._hosts.wait_in_attempt(
+            Wait.REPORTS,
+            lambda: satellite in executor.down_satellites or not links.is_congested(satellite),
+            lambda: f"{self._host.get_endpoint_name(satellite)} did not read its messages",
+        )
 
     def _inject_fault(self) -> None:
         """Stop or kill this process, whose messages the gate has held back since the fault."""

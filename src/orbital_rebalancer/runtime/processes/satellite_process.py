@@ -4,6 +4,7 @@ import fcntl
 import os
 import socket
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -70,13 +71,14 @@ class SatelliteProcess(SatelliteNode):
         # A hint would fill the socket of a standby that a scheduled fault has paused.
         self._executor.has_idle_time = not job.has_faults
         self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
+        self._pending: deque[Callable[[], None]] = deque()
+        """The handlers of what the poller has read. send_frame polls while a handler runs."""
         self._links = OutboundLinks(
             self._poller,
             topology.routes,
-            self._executor.handle_link_failure,
+            partial(self._defer_call, self._executor.handle_link_failure),
             host.get_exclusion_count,
         )
-        self.send_frame = self._links.queue_frame
         self._armed_tag = Tag(0, 0, 0)
 
     def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
@@ -95,7 +97,7 @@ class SatelliteProcess(SatelliteNode):
         for listener in topology.listeners[self._satellite]:
             serve_connections(poller, listener, self._read_frame)
         while True:
-            poller.dispatch_events(None)
+            self._handle_events(None)
             if self._executor.machine.needs_training:
                 self._run_training()
             if self._executor.has_idle_task and not self._links.has_unsent_bytes():
@@ -147,7 +149,33 @@ class SatelliteProcess(SatelliteNode):
     def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s
         while condition() and (now_s := time.monotonic()) < deadline_s:
-            self._poller.dispatch_events(deadline_s - now_s)
+            self._handle_events(deadline_s - now_s)
+
+    def _defer_call(self, function: Callable[[Any], None], argument: object) -> None:
+        self._pending.append(partial(function, argument))
+
+    def _handle_events(self, timeout_s: float | None) -> None:
+        self._poller.dispatch_events(0 if self._pending else timeout_s)
+        while self._pending:
+            self._pending.popleft()()
+
+    def send_frame(self, endpoint: int, frame: bytes) -> None:
+        """Queue frame, once a running peer has taken all but a window of the earlier ones.
+
+        Meanwhile this satellite reads, so two that wait for each other both go on. The wait has no
+        timeout: the launcher restarts a hung peer, and its probes wake this satellite.
+        """
+        if self._links.is_congested(endpoint):
+            self._flush_buffers()
+            while self._links.is_congested(endpoint) and not self._is_paused(endpoint):
+                self._poller.dispatch_events(None)
+        self._links.queue_frame(endpoint, frame)
+
+    def _is_paused(self, endpoint: int) -> bool:
+        """Whether a scheduled fault has stopped endpoint until a later mission time."""
+        is_satellite = endpoint < self._host.topology.satellite_count
+        may_pause = is_satellite and self._host.job.has_faults
+        return may_pause and endpoint in self._read_armed_faults().paused
 
     def send_notification(self, notification: Notification) -> None:
         self._history.flush()  # the notification may end the attempt, and then this process
@@ -155,6 +183,9 @@ class SatelliteProcess(SatelliteNode):
 
     def _read_control(self) -> None:
         message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
+        self._defer_call(self._handle_control, message)
+
+    def _handle_control(self, message: Timeout | Tick | Probe) -> None:
         if not isinstance(message, Probe):
             self._process_event(message)
         elif message.action == "sync_disk":
@@ -163,7 +194,9 @@ class SatelliteProcess(SatelliteNode):
             self.verify_store()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        message = SATELLITE_PROCESS_DECODER.decode(frame)
+        self._defer_call(self._handle_message, SATELLITE_PROCESS_DECODER.decode(frame))
+
+    def _handle_message(self, message: Message | CallMessage | StepHint) -> None:
         if isinstance(message, StepHint):
             self._executor.add_hint(message)
             return
@@ -171,10 +204,12 @@ class SatelliteProcess(SatelliteNode):
             self._links.close_idle()
         self._process_event(message)
 
+    def _read_armed_faults(self) -> ArmedFaults:
+        return _FAULT_DECODER.decode(strip_checksum(self._host.armed_faults_path.read_bytes()))
+
     def _load_faults(self) -> None:
         """Read the faults that the launcher has armed for its latest attempt."""
-        host = self._host
-        armed = _FAULT_DECODER.decode(strip_checksum(host.armed_faults_path.read_bytes()))
+        host, armed = self._host, self._read_armed_faults()
         if armed.tag != self._armed_tag:  # A gate remembers the streams that it has cut.
             self._gate = host.job.build_gate(armed.faults, self._satellite, self._read_contact)
             self._armed_tag = armed.tag
