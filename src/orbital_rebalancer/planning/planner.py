@@ -54,7 +54,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_round,
 )
 from orbital_rebalancer.planning.scheduling.idle_probes import only_polls_silent, split_idle_epoch
-from orbital_rebalancer.planning.scheduling.lost_classes import should_await_classes
+from orbital_rebalancer.planning.scheduling.lost_classes import select_safe_round
 from orbital_rebalancer.planning.scheduling.probe_epoch import (
     draft_probe_epoch,
     draft_survey_epoch,
@@ -624,7 +624,7 @@ class Planner:
         if draft and not self._should_skip_round(snapshot, state, draft, plan):
             redraft = partial(self._draft_round, state=state, reservation=reservation)
             arguments = self._training, self.world, budget, snapshot, state, draft, redraft
-            if not should_await_classes(*arguments):
+            if draft := select_safe_round(*arguments):
                 return draft, plan
         idle_since_s = state.busy_until_s
         if snapshot.leader is not None:  # Its own outage says nothing about the others'.

@@ -85,3 +85,9 @@ def test_wait_has_a_timeout_if_a_later_contact_bypasses_the_suspect():
     assert job.run_epoch((2,)) == 0
     job.skip_time(job.scenario.training.contact_wait_s)
     assert 4 in [job.run_epoch((2,)) for _ in range(3)]
+
+
+def test_round_retries_the_failed_links_that_withhold_the_classes():
+    """Without suspects, no probe would show that the links work again."""
+    job = TrainedJob(connect_pairs(STAR))
+    assert job.run_epoch(failed_links=tuple(STAR[:4])) == 10

@@ -50,7 +50,7 @@ def _find_reachable(world: World, snapshot: PlannerInput) -> BoolArray:
     return np.asarray(np.isin(labels, labels[roots]) & ~snapshot.silent)
 
 
-def should_await_classes(
+def select_safe_round(
     training: TrainingSettings,
     world: World,
     budget: BatteryAllocation,
@@ -58,9 +58,10 @@ def should_await_classes(
     state: PlannerState,
     draft: RoundDraft,
     draft_round: Callable[[PlannerInput], RoundDraft | None],
-) -> bool:
-    """Return whether draft has too few classes for the model's accuracy, due to failures.
+) -> RoundDraft | None:
+    """Return draft, unless failures leave it too few classes for the model's accuracy.
 
+    Then return a round that tries the failed links again, or None to wait for the classes.
     The wait has no timeout while every path to the classes crosses a suspect. Otherwise the
     classes may alternate among the rounds, so it ends training.contact_wait_s after the last
     round with enough classes, or after an orbit if their holders are drained.
@@ -69,7 +70,7 @@ def should_await_classes(
     is_absent = np.asarray(~holds_class[draft.sample_totals > 0].any(0))
     is_holder = holds_class[:, is_absent].any(1)
     if state.is_rollout or not is_holder.any():
-        return False
+        return draft
     accuracy = _estimate_accuracy(training, snapshot, state, is_absent)
 
     def has_enough_classes(satellites: BoolArray) -> bool:
@@ -79,16 +80,20 @@ def should_await_classes(
     has_drained = (budget.compute_spare_energy(snapshot, snapshot.time_s) < min_wh)[is_holder].any()
     has_failures = snapshot.silent.any() or snapshot.failed_links or snapshot.slow_rates
     if has_enough_classes(draft.sample_totals > 0) or not (has_drained or has_failures):
-        return False
+        return draft
     timeout_s = float(world.energy.period_s.max()) if has_drained else training.contact_wait_s
     had_enough_classes = np.mean(np.array(state.missed_progress) == 0) >= accuracy
     is_recent = had_enough_classes and snapshot.time_s < state.busy_until_s + timeout_s
     if not is_recent and (
         not snapshot.silent.any() or has_enough_classes(_find_reachable(world, snapshot))
     ):
-        return False
+        return draft
     # A fleet that only meets in small groups lacks the classes without any failure.
     levels_wh = np.maximum(snapshot.levels_wh, world.energy.battery_wh * has_drained)
     healthy = replace(snapshot, silent=np.zeros_like(snapshot.silent), levels_wh=levels_wh)
     healthy_draft = draft_round(replace(healthy, failed_links=(), slow_rates=()))
-    return healthy_draft is not None and has_enough_classes(healthy_draft.sample_totals > 0)
+    if not (healthy_draft and has_enough_classes(healthy_draft.sample_totals > 0)):
+        return draft
+    # Only suspects get probes. A retry that fails does not commit, and yields the suspects.
+    retry = draft_round(replace(snapshot, failed_links=())) if snapshot.failed_links else None
+    return retry if retry and has_enough_classes(retry.sample_totals > 0) else None
