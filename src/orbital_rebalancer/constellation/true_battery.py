@@ -86,7 +86,23 @@ class TrueBattery(Battery):
         prepaid_loads: Sequence[Load],
     ) -> float:
         """Return the first time in the interval at which the satellite is shut down, or inf."""
-        return self._simulate(level_wh, start_s, end_s, loads, prepaid_loads)[1]
+        shutdowns = self._simulate(level_wh, start_s, end_s, loads, prepaid_loads)[1]
+        return shutdowns[0][0] if shutdowns else math.inf
+
+    def list_shutdowns(
+        self,
+        level_wh: float,
+        start_s: float,
+        end_s: float,
+        loads: Sequence[Load],
+        prepaid_loads: Sequence[Load],
+    ) -> list[tuple[float, float]]:
+        """Return (start_s, end_s) of the shutdowns that follow the first shortfall of income."""
+        if not (shutdowns := self._simulate(level_wh, start_s, end_s, loads, prepaid_loads)[1]):
+            return []
+        steps = self._factors.iterate_steps(0.0, end_s)
+        first_s = next((time_s for time_s, _, factor in steps if factor < 1), end_s)
+        return [(max(time_s, first_s), stop_s) for time_s, stop_s in shutdowns if stop_s > first_s]
 
     def _simulate(
         self,
@@ -95,8 +111,8 @@ class TrueBattery(Battery):
         end_s: float,
         loads: Sequence[Load],
         prepaid_loads: Sequence[Load],
-    ) -> tuple[float, float]:
-        """Return the end level of debit_loads, and the result of find_shutdown_s."""
+    ) -> tuple[float, list[tuple[float, float]]]:
+        """Return the end level of debit_loads, and (start_s, end_s) of each shutdown in order."""
         income = self._iterate_income(start_s, end_s)
         drains = [(first_s, stop_s, self._idle_w - power_w) for first_s, stop_s, power_w in income]
         drains += (*loads, *prepaid_loads, *self.list_true_shortfalls(start_s, end_s))
@@ -107,11 +123,11 @@ class TrueBattery(Battery):
         )
         level_wh += sum_later_energy_wh(prepaid_loads, start_s)
         lowest_wh = min(self._reserve_wh, level_wh)
-        time_s, drain_w, shutdown_s = start_s, 0.0, math.inf
+        time_s, drain_w, shutdowns = start_s, 0.0, []
         for next_s, step_w in steps_w:
             next_wh = level_wh - drain_w * (next_s - time_s) / HOUR_S
             if next_wh < lowest_wh - _TOLERANCE_WH:
-                shutdown_s = min(shutdown_s, time_s + (level_wh - lowest_wh) * HOUR_S / drain_w)
+                shutdowns.append((time_s + (level_wh - lowest_wh) * HOUR_S / drain_w, next_s))
             level_wh = min(max(next_wh, lowest_wh), self._battery_wh)
             time_s, drain_w = next_s, drain_w + step_w
-        return level_wh - sum_later_energy_wh([*loads, *prepaid_loads], end_s), shutdown_s
+        return level_wh - sum_later_energy_wh([*loads, *prepaid_loads], end_s), shutdowns

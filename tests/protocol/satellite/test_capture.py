@@ -21,6 +21,7 @@ from orbital_rebalancer.records.tiles import compute_checksums, get_stored_check
 from orbital_rebalancer.runtime.files.capture_log_file import CaptureLogFile
 from orbital_rebalancer.scenario.faults import DAMAGING_FAULT_KINDS, OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS
+from orbital_rebalancer.simulation.jobs import build_custom_job
 from orbital_rebalancer.simulation.results import run_seed
 
 SATELLITE_COUNT = 6
@@ -270,3 +271,46 @@ def test_simulator_seed(seed):
     result = run_seed(seed)
     assert result.failures == []
     assert result.coverage["captured_tiles"] > 0
+
+
+def run_without_income(aggregator, restart_stride=0):
+    """The idle load of satellite 1 uses its spare 0.05 Wh in 18 s. Its income returns at 61 s."""
+    settings = {
+        "data.capture_duration_s": DURATION_S,
+        "data.tiles_per_satellite": TILE_COUNT,
+        "energy.allowance_wh_per_orbit": 1000,
+        "energy.eclipse_factor": 1.0,
+        "energy.initial_wh": 48.05,
+        "training.aggregator": aggregator,
+        "training.samples_per_round": 16,
+        "training.tiles_per_s": 2,
+        "training.horizon_s": 150,
+        "planner.policy": "none",
+        "planner.pilot": False,
+    }
+    fault = Fault(0, "low_income", (1,), False, 61, factor=0)
+    return run_cluster(build_custom_job(settings), [fault], restart_stride)
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("restart_stride", [0, 97])
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_satellite_misses_the_captures_of_a_shutdown(aggregator, restart_stride):
+    cluster = run_without_income(aggregator, restart_stride)
+    times_s = np.array(list_capture_times_s(cluster, 1))
+    assert times_s.min() < 3 and not ((times_s > 18) & (times_s < 61)).any()
+    assert (times_s > 61).sum() == (np.array(list_capture_times_s(cluster, 2)) > 61).sum()
+    missed_count = sum(report.missed_count for _, report in list_reports(cluster))
+    assert missed_count == TILE_COUNT - len(times_s)
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+def test_checker_rejects_captures_that_are_missed_after_the_shutdown(monkeypatch):
+    log_shutdowns = Camera.log_shutdowns
+
+    def log_longer_shutdowns(camera, intervals_s):
+        log_shutdowns(camera, [(start_s, end_s + 10) for start_s, end_s in intervals_s])
+
+    monkeypatch.setattr(Camera, "log_shutdowns", log_longer_shutdowns)
+    assert get_violation_codes(run_without_income("ground")) == {"capture-dropped"}

@@ -2,7 +2,8 @@
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import chain
 from typing import NamedTuple, cast
 
@@ -10,7 +11,7 @@ import numpy as np
 from numpy.lib.recfunctions import unstructured_to_structured
 from numpy.typing import NDArray
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.processes.parallel import map_in_workers
 from orbital_rebalancer.base.spool import ALL_KEYS, Spool, SpooledTable
 from orbital_rebalancer.checker.energy.charged_loads import (
@@ -213,8 +214,8 @@ class EnergyCheck:
         activity: Activity,
         mission_time_s: float,
         findings: Findings,
-    ) -> DebitSummary:
-        """Check the account from mission time 0 on."""
+    ) -> tuple[DebitSummary, Callable[[FloatArray], BoolArray]]:
+        """Check the account from mission time 0 on. Also return a test of times for a shutdown."""
         plan_loads = self._collect_loads(e for e in events if type(e) is Debited)
         bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
@@ -247,7 +248,31 @@ class EnergyCheck:
             findings.add_violation(code, message)
         findings.counts["load_count"] += len(debits)
         margin_wh = levels_wh[times_s <= mission_time_s].min() - self._world.reserve_wh[satellite]
-        return DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
+        summary = DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
+        return summary, partial(self._find_shutdowns, satellite, times_s, levels_wh, claims)
+
+    def _find_shutdowns(
+        self,
+        satellite: int,
+        times_s: FloatArray,
+        levels_wh: FloatArray,
+        claims: FloatArray,
+        queries_s: FloatArray,
+    ) -> BoolArray:
+        """Return the queries_s at which the satellite's account is at the reserve after low income.
+
+        The account may be below levels_wh by as much as the previous or the next of claims is.
+        """
+        if not (faults := self._rates.list_faults("low_income", satellite, satellite)):
+            return np.zeros(len(queries_s), bool)
+        claims_s, claims_wh = claims[np.lexsort((claims[:, 1], claims[:, 0]))].T
+        claims_s, indices = np.unique(claims_s, return_index=True)
+        deficits_wh = np.pad(np.interp(claims_s, times_s, levels_wh) - claims_wh[indices], 1)
+        previous = claims_s.searchsorted(queries_s, "right")
+        deficit_wh = np.maximum(deficits_wh[previous], deficits_wh[previous + 1])
+        margins_wh = np.interp(queries_s, times_s, levels_wh) - self._world.reserve_wh[satellite]
+        is_drained = margins_wh - deficit_wh <= ENERGY_TOLERANCE_WH
+        return np.asarray(is_drained & (queries_s >= min(fault.time_s for fault in faults)))
 
     def compute_charged_margin(self, mission_time_s: float, max_worker_count: int) -> float:
         """Return the lowest margin that the log's charges leave. No satellite acts below 0."""

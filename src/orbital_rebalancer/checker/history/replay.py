@@ -222,9 +222,11 @@ class Replay:
             capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes
             custody = Custody(satellite, capacity, context, findings)
             debits = custody.replay_events()
-            battery = self._energy.check_battery(satellite, debits, activity, end_s, findings)
+            battery, find_shutdowns = self._energy.check_battery(
+                satellite, debits, activity, end_s, findings
+            )
             summaries.append(battery)
-            custody.check_commits()
+            custody.check_commits(find_shutdowns)
             if satellite in verified.stores or history.is_single_host:
                 intact = [piece[:2] for piece in verified.stores.get(satellite, ())]
                 custody.check_final_store(intact, inventory := inventories.get(satellite))

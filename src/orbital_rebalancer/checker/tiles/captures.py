@@ -1,7 +1,7 @@
 """Compares the captured tiles with the cameras' schedule (P1, and the tiles of P3)."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -214,6 +214,7 @@ class CaptureCheck:
         skip_epochs: set[int],
         has_faults: bool,
         stored: StoredCaptures,
+        find_shutdowns: Callable[[FloatArray], BoolArray],
         findings: Findings,
     ) -> None:
         """The reports of a fork must cover disjoint numbers, so no tile gets two first owners.
@@ -240,6 +241,7 @@ class CaptureCheck:
                 absent_s = self._record.schedule.times_s[absent_ids]
                 faults = (fault for fault in self._faults[satellite] if fault.time_s <= report_s)
                 may_miss = _find_missable(absent_s, faults, self.has_capture_log)
+                may_miss |= find_shutdowns(absent_s)
                 may_skip = self._find_skippable(satellite, absent_s, commit.epoch, skip_epochs)
                 # A gap may hide a fault that the log lacks too.
                 is_in_gap = is_explained and has_faults and bool(missed_count > may_miss.sum())

@@ -1,9 +1,10 @@
 """Replays one satellite's store against what it owns (P1, and the tiles of P3)."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
 
-from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, Ranges
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.events import LAST_EPOCH, History
 from orbital_rebalancer.checker.log.chain import Durability
@@ -115,10 +116,10 @@ class Custody:
                     self._apply_event(event)
         return debits
 
-    def check_commits(self) -> None:
+    def check_commits(self, find_shutdowns: Callable[[FloatArray], BoolArray]) -> None:
         """Check the commits that rest on the replayed events."""
         if self._captures and self._stored:
-            replayed = self._skip_epochs, self._has_faults, self._stored
+            replayed = self._skip_epochs, self._has_faults, self._stored, find_shutdowns
             self._captures.check_reports(self._satellite, *replayed, self._findings)
         for epoch, change in self._owned.changes:
             if self._stored and change.captured:  # A report also names the lost captures.

@@ -80,9 +80,37 @@ def find_shutdown_s(
     """Return when the gauge reaches the reserve in the attempt tag, or inf if it does not."""
     battery = energy.battery
     assert isinstance(battery, TrueBattery)
+    return battery.find_shutdown_s(
+        level_wh, *interval_s, loads, _list_other_loads(account, tag, loads)
+    )
+
+
+def _list_other_loads(account: Account | None, tag: Tag, loads: list[Load]) -> list[Load]:
     prepaid_loads = _list_prepaid_loads(account, 0 if tag.attempt else tag.epoch)
-    prepaid_loads = [load for load in prepaid_loads if load not in loads]
-    return battery.find_shutdown_s(level_wh, *interval_s, loads, prepaid_loads)
+    return [load for load in prepaid_loads if load not in loads]
+
+
+def list_attempt_shutdowns(
+    energy: EnergyModel, tag: Tag, header: PlanHeader, debit: Debit
+) -> list[tuple[float, float]]:
+    """Return the intervals of the attempt tag in which the gauge is at the reserve."""
+    battery = energy.battery
+    assert isinstance(battery, TrueBattery)
+    other_loads = _list_other_loads(debit.account, tag, debit.loads)
+    interval_s = header.start_s, header.deadline_s
+    return battery.list_shutdowns(debit.level_wh, *interval_s, debit.loads, other_loads)
+
+
+def list_idle_shutdowns(
+    energy: EnergyModel, account: Account | None, end_s: float
+) -> list[tuple[float, float]]:
+    """Return those intervals from account's last debit to end_s."""
+    if account is None or account.time_s >= end_s:
+        return []
+    battery = energy.battery
+    assert isinstance(battery, TrueBattery)
+    loads = _list_prepaid_loads(account)
+    return battery.list_shutdowns(account.level_wh, account.time_s, end_s, [], loads)
 
 
 def get_start_level_wh(

@@ -35,6 +35,8 @@ class CaptureOutcomes(NamedTuple):
 
     stored: Ranges
     skipped: Ranges
+    unpowered: tuple[tuple[int, int], ...] = ()
+    """Those that were due while low income had shut the satellite down."""
 
 
 class CaptureLog:
@@ -91,10 +93,18 @@ class Camera:
         tile_ids = self._tile_ids[first_number:]
         return list_id_runs(np.sort(tile_ids[contains_tiles(held, tile_ids)][::-1][:count]))
 
+    def log_shutdowns(self, intervals_s: list[tuple[float, float]]) -> None:
+        """Miss the captures in intervals_s. The account will no longer show those intervals."""
+        known, bounds = self._log.outcomes, self._times_s.searchsorted(intervals_s).tolist()
+        tiles = [item for first, stop in bounds for item in self.list_tiles(first, stop)]
+        tiles = subtract_ranges(merge_ranges([*known.unpowered, *tiles]), known.stored)
+        if tuple(tiles) != known.unpowered:
+            self._log.write_outcomes(known._replace(unpowered=tuple(tiles)))
+
     def _find_missed(self, numbers: slice, time_s: float) -> BoolArray:
         """Return the captures that fell into an outage, or that were on a disk that is replaced."""
         times_s = self._times_s[numbers]
-        is_missed = np.zeros(len(times_s), bool)
+        is_missed = contains_tiles(list(self._log.outcomes.unpowered), self._tile_ids[numbers])
         for fault in self._read_faults():
             if fault.time_s <= time_s and fault.kind in BLINDING_FAULT_KINDS:
                 start_s = fault.time_s - fault.duration_s * (fault.kind in OLD_COPY_FAULT_KINDS)
@@ -132,7 +142,7 @@ class Camera:
         known = self._log.outcomes
         stored = merge_ranges(known.stored + intersect_ranges(self.list_tiles(0), held))
         skipped = subtract_ranges(merge_ranges(known.skipped + skipped), stored)
-        outcomes = CaptureOutcomes(stored, skipped)
+        outcomes = known._replace(stored=stored, skipped=skipped)
         return outcomes == known or self._log.write_outcomes(outcomes)
 
     def count_destroyed_tiles(

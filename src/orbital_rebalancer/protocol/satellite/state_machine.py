@@ -62,6 +62,8 @@ from orbital_rebalancer.protocol.satellite.admission import (
     find_competing_plan,
     find_shutdown_s,
     get_start_level_wh,
+    list_attempt_shutdowns,
+    list_idle_shutdowns,
     note_refusal,
     update_reservations,
 )
@@ -337,7 +339,8 @@ class SatelliteMachine:
         """Durably debit loads outside any plan, and return whether the satellite may draw them."""
         account = yield from self.read_account(time_s)
         account = replace(account, compute_end_s=max(account.compute_end_s, compute_end_s))
-        debited = admit_loads(self._config.energy, account, key, loads, time_s)
+        if debited := admit_loads(self._config.energy, account, key, loads, time_s):
+            self._log_idle_shutdowns(account, debited.time_s)
         if is_saved := (yield from self._save_account(debited, time_s)):
             yield Record(LoadDebited(self.satellite, key, loads))
         return is_saved
@@ -524,6 +527,7 @@ class SatelliteMachine:
             if header.lease and account:
                 yield from self._save_account(note_refusal(account, header), plan.time_s)
             return None
+        self._log_idle_shutdowns(account, header.start_s)
         account, level_wh, admission, loads = debit
         reservations = []
         if tile_hops := [hop for hop in part.hops if hop.kind == HopKind.TILES]:
@@ -537,6 +541,10 @@ class SatelliteMachine:
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
         if self._config.energy.income_factors:
             yield from self._watch_gauge(level_wh, (header.start_s, header.deadline_s), loads)
+            if camera := self._config.camera:
+                camera.log_shutdowns(
+                    list_attempt_shutdowns(self._config.energy, tag, header, debit)
+                )
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
         return level_wh, admission, reservations
@@ -548,6 +556,11 @@ class SatelliteMachine:
         energy, account = self._config.energy, self._account
         shutdown_s = find_shutdown_s(energy, account, self.tag, level_wh, interval_s, loads)
         yield ShutDown(shutdown_s, interval_s[1])
+
+    def _log_idle_shutdowns(self, account: Account | None, end_s: float) -> None:
+        """Call this before an account that covers the time up to end_s replaces account."""
+        if (camera := self._config.camera) and self._config.energy.income_factors:
+            camera.log_shutdowns(list_idle_shutdowns(self._config.energy, account, end_s))
 
     def _store_captures(self, camera: Camera, time_s: float) -> Effects[None]:
         """Missing tiles keep their storage, since they may come back."""
