@@ -203,6 +203,24 @@ def test_owner_without_a_session_is_polled_and_restored(tmp_path, recovery_s):
 
 
 @pytest.mark.simulated
+@pytest.mark.parametrize(("horizon_s", "fault_s"), [(25, 5), (55, 31), (178, 125)])
+def test_tiles_that_are_lost_shortly_before_the_horizon_are_restored(tmp_path, horizon_s, fault_s):
+    """No epoch of transfers of the full length fits after the loss."""
+    rows = [f"gs{index % 2},sat{index},0,9000,1e8" for index in range(4)]
+    settings = write_contacts(tmp_path, rows) | {"training.horizon_s": horizon_s}
+    settings |= {"training.algorithm": "fedbuff", "training.aggregator": "ground"}
+    settings |= {"training.buffer_size": 1, "training.same_pass_return": True}
+    settings |= {"planner.policy": "none", "data.tile_bytes": 1e5, "training.model_bytes": 1e6}
+    job = build_mesh_job(tmp_path, **settings, **{"training.tiles_per_s": 8})
+    cluster = build_cluster(job, [build_fault("wipe_live_disk", (0,), fault_s, fault_s)], job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert_all_tiles_are_held(cluster)
+
+
+@pytest.mark.simulated
 def test_restoration_leaves_the_budget_to_the_sessions(tmp_path):
     faults = [build_fault("wipe_disk", (0,), 100, 100)]
     settings = {"data.tile_bytes": 2.5e7, "energy.compute_w": 1, "training.objective": "accuracy"}

@@ -40,6 +40,8 @@ from orbital_rebalancer.scenario.planning_charge import compute_planning_charge
 from orbital_rebalancer.scenario.schema import Scenario
 
 EPOCH_S = 30.0
+MAX_REMAINING_SHARE = 1 / 3
+"""Of the time to the horizon. It limits a restoration's epoch and the wait for the next one."""
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
 MAX_MOVE_BUDGET_SHARE = 0.25
@@ -75,35 +77,42 @@ class TransferScheduler:
 
     def schedule_epoch(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:
         """Return an epoch if it has tiles to send or to confirm, and when to call again."""
-        world, start_s, next_s = self._world, snapshot.time_s, snapshot.time_s + EPOCH_S
+        world, start_s = self._world, snapshot.time_s
         open_rows, demand = snapshot.open_transfers.rows, self._compute_demand(snapshot)
         charge = compute_planning_charge(self._scenario.planner, snapshot.held_counts.size)
         planning_s = charge.solve_s if charge and demand is not None else 0.0
-        end_s = min(self._scenario.training.horizon_s, world.contacts.end_s)
-        has_work = demand or len(open_rows) or snapshot.missing_counts.any()
-        if next_s + planning_s >= end_s:
-            return None, next_s
-        if not has_work:
+        has_room = start_s + EPOCH_S + planning_s < self._get_end_s()
+        if not has_room:
+            demand, planning_s = None, 0.0
+        if not (demand or (has_room and len(open_rows)) or snapshot.missing_counts.any()):
             return self._schedule_poll(snapshot)
+        duration_s = EPOCH_S if demand else self._compute_interval_s(start_s)
         undelayed, snapshot = snapshot, delay_snapshot(snapshot, world, planning_s)
         class_counts = np.count_nonzero(snapshot.missing_counts, axis=1)
         if demand is not None:
             class_counts += snapshot.held_counts.shape[1]
-        pack = partial(self._pack_transfers, snapshot, demand)
+        pack = partial(self._pack_transfers, snapshot, demand, duration_s)
         schedule, draft = build_transfer_epoch(snapshot, RESERVED_HOP_COUNT * class_counts, pack)
         has_receipts = np.isin(open_rows["target"], draft.forest.members).any()
-        if not (len(schedule.transfers) or has_receipts):
+        if not (len(schedule.transfers) or has_receipts) or schedule.deadline_s > self._get_end_s():
             return self._schedule_poll(undelayed)
         next_s = 2 * schedule.deadline_s - start_s
         exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
         reason = demand.reason if demand else None
         return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
 
+    def _get_end_s(self) -> float:
+        return min(self._scenario.training.horizon_s, self._world.contacts.end_s)
+
+    def _compute_interval_s(self, time_s: float) -> float:
+        """Return EPOCH_S, or near the horizon less, so that a late loss is still restored."""
+        return min(EPOCH_S, max(MAX_REMAINING_SHARE * (self._get_end_s() - time_s), POLL_S))
+
     def _pack_transfers(
-        self, snapshot: PlannerInput, demand: Demand | None, hop_counts: IntArray
+        self, snapshot: PlannerInput, demand: Demand | None, duration_s: float, hop_counts: IntArray
     ) -> tuple[RoundDraft, PackedTransfers]:
         world = self._world
-        draft = draft_control_epoch(world, self._budget, snapshot, EPOCH_S, hop_counts)
+        draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
         draft = draft.add_probes(world, snapshot)
         share = SPENDABLE_ENERGY_SHARE if snapshot.missing_counts.any() else MOVING_ENERGY_SHARE
         free_counts = count_free_tiles(self._scenario, world, snapshot)
@@ -119,12 +128,14 @@ class TransferScheduler:
 
     def _schedule_poll(self, snapshot: PlannerInput) -> tuple[Schedule | None, float]:
         """Return a brief epoch without tiles, if it reaches a satellite whose poll is due."""
-        world, time_s, next_s = self._world, snapshot.time_s, snapshot.time_s + EPOCH_S
+        world, time_s = self._world, snapshot.time_s
+        next_s = time_s + self._compute_interval_s(time_s)
         due = np.flatnonzero(self._list_poll_times_s(snapshot) <= time_s)
         for duration_s in (POLL_S, SLOT_S) if len(due) else ():
             draft = draft_control_epoch(world, self._budget, snapshot, duration_s)
             draft = draft.add_probes(world, snapshot)
-            if np.isin(due, draft.hops["target"]).any():
+            is_in_time = draft.forest.deadline_s < self._get_end_s()
+            if is_in_time and np.isin(due, draft.hops["target"]).any():
                 schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan()))
                 exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
                 return replace(schedule, exchange=exchange), next_s
