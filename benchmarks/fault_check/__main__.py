@@ -2,7 +2,10 @@
 
     python -m benchmarks.fault_check OUTPUT_DIRECTORY all [-- SCENARIO [OPTIONS OF run]]
 
-`all` is `cases,pairs`. Each of the cases applies one kind of fault to SCENARIO, or to a job of 24
+`all` is `modes,cases,pairs`. The modes are quick jobs with captures, FedBuff, ground training and a
+fixed duration, on one host and on three.
+
+Each of the cases applies one kind of fault to SCENARIO, or to a job of 24
 satellites. That job may schedule faults, except ones that destroy tiles. The pairs are small jobs
 that cover every two features. Each run prints one JSON line, and keeps its files if it has a
 violation. The exit status is then 1. journal/promise-audit.md describes the method.
@@ -25,6 +28,7 @@ from typing import Any
 from .cases import CASES, UNCHANGED_CASES
 from .features import build_covering_array
 from .job import PORTS_VARIABLE, open_job
+from .modes import MODES, run_mode
 from .pairs import run_features
 from .runner import compare_summaries, describe_job, run_job
 from .storage_faults import enable_read_faults
@@ -39,7 +43,7 @@ DEFAULT_OPTIONS = [
 
 
 def run_case(arguments: argparse.Namespace, name: str, reference: Any = None) -> Any:
-    """Print the results of a case or a pair. Return its summary, or None after a violation."""
+    """Print the results of a case, mode or pair. Return its summary, or None after a violation."""
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
     directory, summary, is_valid = arguments.output.resolve() / name, {}, True
     try:
@@ -53,6 +57,8 @@ def run_case(arguments: argparse.Namespace, name: str, reference: Any = None) ->
             if reference and name in UNCHANGED_CASES:
                 compare_summaries(job, summary, reference)
             results = [describe_job(job, summary)]
+        elif name in MODES:
+            results = run_mode(directory, MODES[name], arguments.seed)
         else:
             index = int(name.removeprefix("pair-"))
             results = run_features(directory, arguments.array[index], 100 * arguments.seed + index)
@@ -70,7 +76,8 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("output", type=Path)
-    parser.add_argument("names", help=f"all, or some of cases,pairs,pair-INDEX,{','.join(CASES)}")
+    choices = ",".join(["modes", "cases", "pairs", "pair-INDEX", *MODES, *CASES])
+    parser.add_argument("names", help=f"all, or some of {choices}")
     parser.add_argument("options", nargs="*", help="passed to `run` in the cases")
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")
     parser.add_argument("--seed", type=int, default=0, help="of the covering array and its jobs")
@@ -80,12 +87,13 @@ def main() -> None:
     os.environ[PORTS_VARIABLE] = arguments.ports
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     groups = {
+        "modes": list(MODES),
         "cases": [name for name in CASES if name != "snapshots"],
         "pairs": [f"pair-{index}" for index in range(len(arguments.array))],
     }
-    groups["all"] = groups["cases"] + groups["pairs"]
+    groups["all"] = groups["modes"] + groups["cases"] + groups["pairs"]
     names = [name for key in arguments.names.split(",") for name in groups.get(key, [key])]
-    if unknown_names := set(names).difference(CASES, groups["pairs"]):
+    if unknown_names := set(names).difference(CASES, MODES, groups["pairs"]):
         parser.error(f"unknown names: {', '.join(sorted(unknown_names))}")
     needs_reference = not set(names).isdisjoint(UNCHANGED_CASES)
     results = [run_case(arguments, "none") if needs_reference else {}]

@@ -56,6 +56,15 @@ class Link(NamedTuple):
     silent: Any = None
 
 
+class Erasure(NamedTuple):
+    """The driver deleted the files of these tiles between two mission times."""
+
+    satellite: int
+    tile_ids: Any
+    first_s: float
+    last_s: float
+
+
 def read_payloads(directory: Path, first_index: int = 0) -> list[bytes]:
     """Read the SQLite log in directory, if it has one."""
     uri = f"{(directory / 'commit-log.sqlite').as_uri()}?mode=ro"
@@ -85,7 +94,13 @@ class Audit:
         """By its round count, the state file of each version."""
         self.first_lease_s = np.inf
         self.destroyed: dict[int, set[int]] = defaultdict(set)
-        """Per satellite, the tiles that were on its disk when the driver damaged it."""
+        """Per owner, the tiles that were on its disk when the driver damaged it."""
+        self.destroyed_file_names: set[str] = set()
+        """The files in tensors/ that the driver has damaged on all hosts."""
+        self.erasures: list[Erasure] = []
+        """The losses that a satellite can notice without reading its tiles."""
+        self.host_outages: list[tuple[float, float]] = []
+        """The mission times between which the driver kept a host down."""
         self.unreadable_satellites: set[int] = set()
         """Those that had a read outage. They may report intact tiles lost."""
         self.outage_ends_ns: dict[int, int] = defaultdict(int)
@@ -138,16 +153,25 @@ class Audit:
         self.captures = captures = genesis.class_offsets and self.read_world().captures
         counts = captures.schedule.label_counts if captures else genesis.initial_counts
         satellites = np.tile(np.arange(len(counts), dtype=np.int16), counts.shape[1])
-        self._first_owners = satellites.repeat(counts.T.ravel())
-        self._digests = np.full(len(self._first_owners), -1)
+        self.first_owners = satellites.repeat(counts.T.ravel())
+        self._digests = np.full(len(self.first_owners), -1)
         if captures:
             self._digests = compute_digests(captures.references[:, None])
-        owners = np.full_like(self._first_owners, NO_OWNER) if captures else self._first_owners
-        stops = np.cumsum(genesis.initial_counts.T).reshape(counts.T.shape).T
-        self._initial_ranges = np.stack([stops - genesis.initial_counts, stops], axis=2)
+        # The tiles that are on board at the start have the first ids of their satellite and class.
+        firsts = np.cumsum(counts.T).reshape(counts.T.shape).T - counts
+        self._initial_ranges = np.stack([firsts, firsts + genesis.initial_counts], axis=2)
+        owners = np.full_like(self.first_owners, NO_OWNER)
+        initial_ids = list_ids(self._initial_ranges.reshape(-1, 2))
+        owners[initial_ids] = self.first_owners[initial_ids]
+        self.was_stored = np.zeros(len(owners), bool)
+        """By tile id, whether the audit has ever read it from a store."""
         self.links[digest] = Link(genesis, owners, np.zeros(len(owners), bool))
         self.state_names[0] = genesis.files.state
         self.ground_index = len(counts)
+
+    def get_planned_time_s(self) -> float:
+        """Return an upper bound of the present mission time."""
+        return max((plan.schedule.deadline_s for plan in self.plans.values()), default=0.0)
 
     def read_world(self) -> WorldRecord:
         return build_decoder(WorldRecord).decode(read_file(self.directories[0] / "world.msgpack"))
@@ -204,7 +228,7 @@ class Audit:
             owners[first:stop], is_missing[first:stop] = satellite, False
         for report in commit.captures or ():
             ids = list_ids(report.tiles)
-            is_new = (owners[ids] == NO_OWNER) & (self._first_owners[ids] == report.satellite)
+            is_new = (owners[ids] == NO_OWNER) & (self.first_owners[ids] == report.satellite)
             is_new &= self.captures.schedule.times_s[ids] <= commit.time_s
             self.require_valid(is_new.all(), "P1 capture", (commit.epoch, report.satellite))
             owners[ids] = report.satellite
@@ -240,6 +264,7 @@ class Audit:
         size, tile_count = self.genesis.record_byte_count, len(self._digests)
         ids, digests = read_store(directory, initial_ids, size, tile_count, includes_unindexed)
         self._compare_pixels(ids, digests, directory.name)
+        self.was_stored[ids] = True
         return ids
 
     def _compare_pixels(self, ids: Any, digests: Any, holder: str) -> None:
@@ -248,7 +273,7 @@ class Audit:
         self.require_valid(not len(changed_ids), "P1 pixels", (holder, changed_ids[:3]))
         self._digests[ids[~is_known]] = digests[~is_known]
 
-    def _read_ground_tiles(self) -> Any:
+    def read_ground_tiles(self) -> Any:
         """Return the ids of the tiles in the files that the commits name."""
         held = [list_ids(())]
         for commit in self.commits:
@@ -266,7 +291,7 @@ class Audit:
         held = {int(store.name): self.read_store(store) for store in stores}
         for store in stores:
             self._audit_journal(store, held[int(store.name)])
-        held[self.ground_index] = self._read_ground_tiles()
+        held[self.ground_index] = self.read_ground_tiles()
         newest_hash = next(reversed(self.links))
         if self._list_uncommitted(newest_hash):
             self._audit_owners(self.links[newest_hash], held, "P1 provisional owner holds")
@@ -308,6 +333,10 @@ class Audit:
         deleted_ids = set(np.flatnonzero(is_absent).tolist()) - destroyed_ids
         self.require_valid(not deleted_ids, "P1 only destroyed tiles are absent", len(deleted_ids))
         copies = np.unique(np.concatenate(list(held.values())))
+        self.is_absent, self.holders = is_absent, np.full_like(owners, NO_OWNER)
+        """By tile id, as of the last call: whether its owner lacks it, and a node that has it."""
+        for node, ids in held.items():
+            self.holders[ids] = node
         self.counts["missing_with_copy_count"] = int((is_absent | link.is_missing)[copies].sum())
         return int(is_absent.sum())
 

@@ -144,7 +144,8 @@ def audit_batteries(audit: Audit, events: Events, summary: dict[str, Any]) -> No
                 for event in events["Debited"]
                 if (event["satellite"], event["attempt"]) == (satellite, 0)
             ]
-        stated += [gauges[satellite]] if schedules and satellite in gauges else []
+        audit.require_valid(gauges.get(satellite, ()) is not None, "P4 gauge is intact", satellite)
+        stated += [gauges[satellite]] if schedules and gauges.get(satellite) else []
         times_s = [audit.commits[-1].time_s, end_s, *(time_s for time_s, _ in stated)]
         levels_wh = compute_levels(world, satellite, loads[satellite], times_s, events)
         margin_wh = min(levels_wh.values()) - reserve_wh

@@ -18,12 +18,13 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+from safetensors.numpy import load_file
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import find_finish
 
 from .commands import read_last_message, start_command
-from .files import read_records, verify_records
+from .files import read_file, read_records, verify_records
 from .job import BUNDLE_KINDS, COMMIT_TIMEOUT_S, Job, Store, send_signal, suspend_processes
 from .storage_faults import add_bad_sector, interrupt_reads, truncate_journal
 
@@ -33,6 +34,7 @@ LAUNCHER_SIGNALS = [signal.SIGKILL, signal.SIGINT, signal.SIGSEGV]
 BUSY_PROCESS_COUNT = 8
 MAX_ENTRIES_PER_RESTART = 20
 STOPPED_CHECK_PROBABILITY = 0.25
+ERASURE_KINDS = ("empty", "replace", "delete")
 REPLICA_SLICES = {"leader": slice(1), "standbys": slice(1, None), "replicas": slice(None)}
 
 
@@ -127,7 +129,7 @@ def overload_job(job: Job) -> None:
 def damage_directory(store: Path, kind: str, old_files: dict[Path, bytes]) -> None:
     for path in list(store.iterdir()):
         path.chmod(0o644)  # Segment 0 is read-only.
-        if kind in ("empty", "replace", "delete"):
+        if kind in ERASURE_KINDS:
             path.unlink()
         elif kind == "truncate":
             os.truncate(path, path.stat().st_size // 2)
@@ -139,6 +141,13 @@ def damage_directory(store: Path, kind: str, old_files: dict[Path, bytes]) -> No
         store.rmdir()
     for path, old_data in old_files.items() if kind in ("replace", "overwrite") else ():
         path.write_bytes(old_data)
+
+
+def destroy_store(job: Job, store: Path, kind: str, old_files: dict[Path, bytes]) -> None:
+    """Damage the directory of a stopped or suspended satellite, and tell the audit."""
+    job.record_destruction(store)
+    with job.record_erasure([store] if kind in ERASURE_KINDS else []):
+        damage_directory(store, kind, old_files)
 
 
 def damage_stores(job: Job, kind: str, role: str = "tiles") -> None:
@@ -155,8 +164,7 @@ def damage_stores(job: Job, kind: str, role: str = "tiles") -> None:
         job.wait_for_message(HopKind.TILES)
     with suspend_processes(processes):
         for store, old_files in copies.items():
-            job.record_destruction(store)
-            damage_directory(store, kind, old_files)
+            destroy_store(job, store, kind, old_files)
         send_signal(random.choice([[], processes]), signal.SIGKILL)
 
 
@@ -172,10 +180,60 @@ def damage_stopped_stores(job: Job, kind: str) -> None:
 
     def damage_directories() -> None:
         for store, old_files in copies.items():
-            job.record_destruction(store)
-            damage_directory(store, kind, old_files)
+            destroy_store(job, store, kind, old_files)
 
     kill_and_resume(job, while_stopped=damage_directories)
+
+
+def list_ground_files(job: Job) -> list[str]:
+    """Return the names of the committed files with the ground's tiles."""
+    files = (commit.ground_files for commit in job.audit.commits)
+    return [item.tiles for item in files if item and item.tiles]
+
+
+def damage_ground_files(job: Job, names: list[str]) -> None:
+    """Delete one of the ground's files in names and corrupt another, on all hosts."""
+    job.follow_log()
+    if find_finish(reversed(job.audit.payloads)):
+        return  # the run may already have verified the files
+    held = job.audit.read_ground_tiles()
+    for is_corrupted, name in enumerate(random.sample(names, min(2, len(names)))):
+        job.audit.destroyed_file_names.add(name)
+        for path in (host / "tensors" / name for host in job.directories):
+            if data := read_file(path):
+                path.unlink()
+                if is_corrupted:
+                    path.write_bytes(data[:-1] + bytes([data[-1] ^ 0xFF]))
+    destroyed = set(held.tolist()).difference(job.audit.read_ground_tiles().tolist())
+    job.audit.destroyed[job.audit.ground_index] |= destroyed
+    job.audit.counts["destroyed_ground_tile_count"] += len(destroyed)
+
+
+def damage_live_ground(job: Job) -> None:
+    names = job.wait_until(lambda: list_ground_files(job))
+    with suspend_processes(job.list_processes()):
+        damage_ground_files(job, names)
+
+
+def damage_stopped_ground(job: Job) -> None:
+    names = job.wait_until(lambda: list_ground_files(job))
+    kill_and_resume(job, while_stopped=lambda: damage_ground_files(job, names))
+
+
+def finish_without_ground_tiles(job: Job) -> None:
+    """Destroy the last copies of some of the ground's tiles. Such a job can only be finished."""
+    run = job.directories[0]
+    job.kill_hosts()
+    job.follow_log()
+    copies = np.concatenate([job.audit.read_store(store) for store in run.glob("satellites/*")])
+    names = [
+        name
+        for name in list_ground_files(job)
+        if not np.isin(load_file(run / "tensors" / name)["tile_ids"], copies).any()
+    ]
+    damage_ground_files(job, names)
+    job.audit.require_valid(names, "faults are applied", "satellites have copies of every file")
+    job.start_host(0, ["--finish"])
 
 
 def damage_caches(job: Job, includes_copies: bool = False) -> None:
@@ -281,8 +339,7 @@ def damage_handoff(job: Job, end: str, is_latent: bool) -> None:
         if is_latent:
             corrupt_tile(job, store, tile_id)
         else:
-            job.record_destruction(store)
-            damage_directory(store, "empty", {})
+            destroy_store(job, store, "empty", {})
 
 
 def corrupt_tile(job: Job, store: Path, tile_id: int) -> None:
@@ -315,21 +372,28 @@ def restart_host(
     """Kill the host that is offset after get_host(job), and delete its directory lost_name."""
     index = (get_host(job) + offset) % len(job.directories)
     job.wait_for_message()
-    job.kill_hosts(index)
-    if lost_name in ("satellites", "."):
-        for store in job.directories[index].glob("satellites/*"):
-            job.record_destruction(store)
+    with job.record_host_outage():
+        job.kill_hosts(index)
+        if lost_name:
+            erase_host_directory(job, index, lost_name)
+        job.wait_for_commits(2)
+        job.start_host(index)
+        stores = job.directories[index] / "satellites"
+        job.wait_until(lambda: any(path.parent == stores for path in job.map_open_paths()))
+        job.wait_for_commits(2)
+
+
+def erase_host_directory(job: Job, index: int, lost_name: str) -> None:
+    has_stores = lost_name in ("satellites", ".")
+    stores = list(job.directories[index].glob("satellites/*")) if has_stores else []
+    for store in stores:
+        job.record_destruction(store)
     if lost_name == ".":  # The audit keeps the end of the history, which host 0 may lack.
         job.history_directories.append(copy := job.directories[index].with_name(f"lost-{index}"))
         shutil.copytree(job.directories[index] / "history", copy / "history")
     job.audit.has_lost_tensors |= lost_name in ("tensors", ".")
-    if lost_name:
+    with job.record_erasure(stores):
         shutil.rmtree(job.directories[index] / lost_name, ignore_errors=True)
-    job.wait_for_commits(2)
-    job.start_host(index)
-    stores = job.directories[index] / "satellites"
-    job.wait_until(lambda: any(path.parent == stores for path in job.map_open_paths()))
-    job.wait_for_commits(2)
 
 
 def replace_host(job: Job) -> None:
@@ -341,7 +405,7 @@ def freeze_leader_host(job: Job, get_host: Callable[[Job], int] = get_leader_hos
     """The deposed leader continues in mid-epoch."""
     processes = job.list_processes(get_host(job))
     job.wait_for_message()
-    with suspend_processes(processes):
+    with job.record_host_outage(), suspend_processes(processes):
         commit_count, deadline_s = len(job.audit.commits), time.monotonic() + 30
         job.wait_until(
             lambda: len(job.audit.commits) > commit_count + 1 or time.monotonic() > deadline_s

@@ -88,11 +88,23 @@ def list_events(responses: list[Response]) -> list[dict[str, Any]]:
     return [item for row in responses if row["command"] == "events" for item in row["output"]]
 
 
+def list_lost_files(audit: Audit) -> list[str]:
+    """Return the files that the driver destroyed for good. `check` must report exactly these."""
+    names = () if audit.genesis.has_archive else audit.destroyed_file_names
+    return sorted(f"tensors/{name}" for name in names)
+
+
 def audit_responses(audit: Audit, responses: list[Response]) -> None:
     """No answer that a client got while nodes failed may differ from the final log."""
     accuracies = {model.version: model.accuracy for model in audit.versions}
     for response in responses:
         is_valid = response["exit_status"] in (0, 4) and "Traceback" not in response["errors"]
+        if response["command"] == "check" and (names := list_lost_files(audit)):
+            is_valid = response["exit_status"] == 1 and names == sorted(
+                item["message"].partition(" ")[0] if item["code"] == "tensor-file-lost" else ""
+                for output in response["output"]
+                for item in output["violations"]
+            )
         detail = [item.get("violations", item) for item in response["output"]], response["errors"]
         audit.require_valid(is_valid, f"client {response['command']} succeeds", detail)
     statuses = [item for row in responses if row["command"] == "status" for item in row["output"]]

@@ -69,6 +69,8 @@ SETTINGS: dict[str, dict[str, Any]] = {
     "rotating": {"planner.policy": "user_code:rotate_tiles"},
     "accuracy": {"training.objective": "accuracy"},
     "no_archive": {"ground.archive": False},
+    "small_tiles": {"data.tile_bytes": 1e6},
+    "slow_downlinks": {"ground.rate_bps": 2e7, "ground.uplink_rate_bps": 1e9},
 }  # fmt: skip
 
 Features = tuple[str, ...]

@@ -9,6 +9,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_64_digest
+
+from orbital_rebalancer.records.arrays import CONTACT
 
 Events = dict[str, list[dict[str, Any]]]
 """The history by event name."""
@@ -142,11 +145,24 @@ def read_history(host_directories: list[Path]) -> Iterator[dict[str, Any]]:
         yield from decode_events(paths[name].read_bytes())
 
 
-def read_gauges(host_directory: Path) -> dict[int, tuple[float, float]]:
-    """Return (time_s, level_wh) for each satellite of the host."""
-    slots = struct.iter_unpack("<?2d495x", read_file(host_directory / "gauges"))
+def read_gauges(host_directory: Path) -> dict[int, tuple[float, float] | None]:
+    """Return (time_s, level_wh) for each satellite of the host, or None if its CRC is wrong."""
+    slots = struct.iter_unpack("<508sI", read_file(host_directory / "gauges"))
     return {
-        index: (time_s, level_wh)
-        for index, (is_set, time_s, level_wh) in enumerate(slots)
-        if is_set
+        index: struct.unpack_from("<x2d", data) if zlib.crc32(data) == checksum else None
+        for index, (data, checksum) in enumerate(slots)
+        if any(data)
     }
+
+
+def read_stored_captures(host_directory: Path) -> Any:
+    """Return the ids that the intact files in cameras/ list as stored."""
+    ranges = []
+    for data in map(read_file, host_directory.glob("cameras/[0-9]*")):
+        if data[:8] == xxh3_64_digest(data[8:]):
+            ranges += msgspec.msgpack.decode(data[8:])[0]
+    return list_ids(ranges)
+
+
+def read_contacts(host_directory: Path) -> Any:
+    return np.frombuffer(read_file(host_directory / "contacts-v2.bin"), CONTACT)

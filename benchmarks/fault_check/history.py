@@ -6,12 +6,12 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.log import Commit
 
 from .audit import NO_OWNER, Audit, Link
 from .batteries import audit_batteries
-from .files import Events, list_ids, read_file
+from .files import Events, list_ids, read_contacts
+from .losses import audit_losses
 
 TOLERANCE_S = 1e-6
 
@@ -33,6 +33,8 @@ def audit_history(audit: Audit, events: Events, summary: dict[str, Any]) -> None
     for audit_events in audit_deletions, audit_rounds, audit_steps, audit_rewinds, audit_links:
         audit_events(audit, events)
     audit_batteries(audit, events, summary)
+    if audit.local_satellites is None:
+        audit_losses(audit, events, summary)
 
 
 def audit_deletions(audit: Audit, events: Events) -> None:
@@ -136,8 +138,7 @@ def audit_rewinds(audit: Audit, events: Events) -> None:
 def audit_links(audit: Audit, events: Events) -> None:
     """Each message, planned or not, fits into a contact, and its sender was not stopped."""
     contacts, outages = defaultdict(list), defaultdict(set)
-    table = np.frombuffer(read_file(audit.directories[0] / "contacts-v2.bin"), CONTACT)
-    for source, target, *values in table.tolist():
+    for source, target, *values in read_contacts(audit.directories[0]).tolist():
         contacts[source, target].append(values)
     for fault in events["FaultInjected"]:
         for node in fault["targets"] if fault["kind"] in ("crash", "pause") else ():

@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import psutil
 
 from orbital_rebalancer.records.arrays import HopKind
@@ -19,7 +20,7 @@ from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 
-from .audit import Audit, read_payloads
+from .audit import Audit, Erasure, read_payloads
 from .client import Client
 from .commands import read_last_message, start_command
 from .files import decode_events
@@ -179,6 +180,30 @@ class Job:
         for index in hosts or self.launchers:
             self.launchers[index].wait(COMMIT_TIMEOUT_S)
         wait_for_status(processes, psutil.STATUS_ZOMBIE)
+
+    @contextmanager
+    def record_erasure(self, stores: list[Path]) -> Iterator[None]:
+        """Record the tiles that stores lose in the context, which deletes their files."""
+        self.follow_log()
+        first_s = max((commit.time_s for commit in self.audit.commits), default=0.0)
+        held = {store: self.audit.read_store(store) for store in stores}
+        yield
+        self.follow_log()
+        for store, ids in held.items():
+            erased_ids = np.setdiff1d(ids, self.audit.read_store(store))
+            last_s = self.audit.get_planned_time_s()
+            self.audit.erasures.append(Erasure(int(store.name), erased_ids, first_s, last_s))
+
+    @contextmanager
+    def record_host_outage(self) -> Iterator[None]:
+        """If the job ends in the context, the outage lasts until end_host_outages."""
+        self.audit.host_outages.append((self.audit.commits[-1].time_s, np.inf))
+        yield
+        self.end_host_outages()
+
+    def end_host_outages(self) -> None:
+        now_s, outages = self.audit.get_planned_time_s(), self.audit.host_outages
+        outages[:] = [(start_s, min(end_s, now_s)) for start_s, end_s in outages]
 
     def record_destruction(self, store: Path) -> None:
         """A segment that is newer than the journal may hold any tile that was sent to store."""

@@ -98,6 +98,8 @@ def iterate_destructive_faults(features: Features) -> Iterator[Fault]:
             cases.signal_coordinator,
             partial(cases.signal_coordinator, numbers=[signal.SIGSTOP]),
         ]
+    if {"downlink", "archive"}.issubset(features):
+        faults += [cases.damage_live_ground, cases.damage_stopped_ground]
     if "hosts" in features:
         lost_name = random.choice(["tensors", "satellites", "snapshots"])
         faults += [cases.freeze_leader_host, partial(cases.restart_host, lost_name=lost_name)]

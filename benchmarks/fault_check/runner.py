@@ -14,8 +14,10 @@ from .commands import read_last_message
 from .files import read_file, read_history
 from .history import audit_history, group_events
 from .job import Job, JobEndedError
+from .losses import TRANSFER_MARGIN, compute_uplink_s, find_missing_with_copy
 
 Fault = Callable[[Job], None]
+AMPLE_BUDGET_WH = 1e6
 SUMMARY_KEYS = (
     "outcome", "mission_time_s", "round_count", "epoch_count", "moved_tile_count",
     "restored_tile_count", "term_count", "unscheduled_fault_count", "abandoned_round_count",
@@ -34,13 +36,28 @@ def run_job(job: Job, faults: Iterable[Fault], extension: Sequence[str] = ()) ->
     summary = run_until_end(job, faults, ())
     if summary and extension and not summary["reached_target"]:
         summary = run_until_end(job, faults, extension)
-    if summary.get("recoverable_tile_count") and summary["reached_target"] and not job.log:
-        horizon_s = 2 * job.audit.limits[-1].horizon_s
-        options = ["--set", f"training.horizon_s={horizon_s}"] * ("horizon" in summary["reason"])
-        previous, summary = summary, run_until_end(job, (), options)
-        before, after = (sum(item["missing_tile_counts"].values()) for item in (previous, summary))
-        detail = before, after, previous["recoverable_tile_count"]
-        job.audit.require_valid(before - after >= detail[2], "P1 resume returns tiles", detail)
+    if summary and summary["outcome"] != "diverged" and find_missing_with_copy(job.audit).any():
+        summary = resume_for_missing_tiles(job, summary)
+    return summary
+
+
+def resume_for_missing_tiles(job: Job, summary: dict[str, Any]) -> dict[str, Any]:
+    """`resume` must bring back every missing tile that has a copy, once the limits allow it."""
+    audit, limits = job.audit, job.audit.limits[-1]
+    was_missing, settings = find_missing_with_copy(audit), {}
+    horizon_s = 2 * audit.get_planned_time_s() + TRANSFER_MARGIN * compute_uplink_s(audit)
+    if horizon_s > limits.horizon_s or summary["outcome"] == "horizon":
+        settings["horizon_s"] = max(horizon_s, 2 * limits.horizon_s)
+    if limits.energy_budget_wh:
+        settings["energy_budget_wh"] = AMPLE_BUDGET_WH
+    if summary["outcome"] == "plateau":
+        settings["stop_on_plateau"] = "false"
+    options = [f"--set=training.{key}={value}" for key, value in settings.items()]
+    audit.counts["resumed_tile_count"] = int(was_missing.sum())
+    if summary := run_until_end(job, (), [*options, "--json"]):
+        is_missing = was_missing & (audit.is_absent | audit.links[audit.head_hash].is_missing)
+        detail = f"{is_missing.sum()} of {was_missing.sum()} are missing after resume {options}"
+        audit.require_valid(not is_missing.any(), "P1 resume returns tiles", detail)
     return summary
 
 
@@ -48,6 +65,7 @@ def run_until_end(job: Job, faults: Iterable[Fault], extension: Sequence[str]) -
     audit, run = job.audit, job.directories[0]
     for index in range(len(job.directories)):
         job.start_host(index, extension)
+    job.end_host_outages()
     try:
         with suppress(JobEndedError):
             for apply_fault in faults:
