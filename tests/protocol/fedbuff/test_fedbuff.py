@@ -212,7 +212,9 @@ def test_tiles_that_are_lost_shortly_before_the_horizon_are_restored(tmp_path, h
     settings |= {"training.buffer_size": 1, "training.same_pass_return": True}
     settings |= {"planner.policy": "none", "data.tile_bytes": 1e5, "training.model_bytes": 1e6}
     job = build_mesh_job(tmp_path, **settings, **{"training.tiles_per_s": 8})
-    cluster = build_cluster(job, [build_fault("wipe_live_disk", (0,), fault_s, fault_s)], job.planner)
+    cluster = build_cluster(
+        job, [build_fault("wipe_live_disk", (0,), fault_s, fault_s)], job.planner
+    )
     while cluster.run_step():
         pass
     assert get_violation_codes(cluster) == set()
