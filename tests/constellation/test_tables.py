@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.constellation.contact_table import resolve_overlaps
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
@@ -81,6 +82,16 @@ def test_walker_names_keep_their_computed_eclipses(create_world, load_tables):
     expected = create_world().energy.select(30).sunlight
     assert np.array_equal(world.energy.select(1).sunlight, expected)
     assert "not in this file (598)" in world.notices[0]
+
+
+def test_sunlight_table_replaces_only_the_eclipses_of_walker_names(load_tables):
+    tables = {"contacts": WALKER_CONTACTS + "sat2,sat3,0,100,1e9\n"}
+    tables["sunlight"] = "satellite,start_s,end_s\nsat2,0,70\nsat3,0,9000\nsat30,0,9000\n"
+    world = load_tables(**tables)
+    assert world.plane_indices.tolist() == [0, 0, 1]
+    assert world.energy.select(0).sunlight["end_s"].tolist() == [70]
+    with select_readers(8):
+        assert load_tables(**tables).orbits is None
 
 
 def test_contact_ids_match_elements_by_name_or_number(create_world, write_file, shared_data):

@@ -12,7 +12,7 @@ from sgp4.alpha5 import from_alpha5
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading, is_legacy_reading
 from orbital_rebalancer.constellation.contact_table import (
     build_contact_rows,
     classify_nodes,
@@ -100,9 +100,10 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
     contacts = read_contact_list(Path(settings.contacts), start_time, scenario.ground.nodes)
     nodes = classify_nodes(contacts, scenario.ground.nodes, orbits.names, notices)
     indices = _match_orbits(contacts, nodes.satellites, orbits)
-    if settings.elements is None and (settings.sunlight is not None or np.any(indices < 0)):
+    ignores_pattern = settings.sunlight is not None and is_format_8_reading()
+    if settings.elements is None and (ignores_pattern or np.any(indices < 0)):
         orbits = None
-        if settings.sunlight is None and np.any(indices >= 0):
+        if not ignores_pattern and np.any(indices >= 0):
             notices += format_notice(
                 f"{contacts.path}: no orbit is used, as some ids are not in the Walker pattern",
                 [nodes.satellites[index] for index in np.flatnonzero(indices < 0)],
