@@ -15,13 +15,14 @@ standbys stepped the same momentum. The trial rounds looked for such state only 
 | A new object for each call | All runs would agree, on an algorithm without the momentum that its author wrote. |
 | Refuse any change of an attribute | It also refuses caches and scratch arrays, which are harmless. |
 | Call twice with equal tasks, and compare the results | It misses a counter that matters only after the three trial rounds. |
-| The same, and compare the attributes after both calls | Chosen. A cache is equal after both, and a counter is not. |
+| The same, and compare the attributes after both calls | The first fix. A cache is equal after both, and a counter is not. The independent test of that fix passed a running maximum through it, which is equal after both too: 0.134 against 0.124. |
+| The same, and repeat each call on a new object | Chosen. |
 
 ## Fix
-`call_twice` applies the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
+The trial rounds apply the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
 
 ## Cost
-A user's algorithm takes three more trial steps of the server, and with a built-in model two more trial sums. A counter that only serves logging is now refused too.
+A user's algorithm takes five more trial steps of the server, up to four more trial sums, and four more calls of its constructors. A counter that only serves logging is now refused too, as is an attribute with uninitialized memory.
 A run that has already started is not tested again. A global variable that first matters after the third round is still not detected.
 
 ## Test

@@ -21,11 +21,14 @@ has stopped. The leader took that for a failed link, and every later epoch faile
 Before it queues a frame, a satellite or the coordinator waits until at most 32 MiB are unsent on that link. A waiting satellite still reads its sockets.
 Its poller's callbacks therefore only queue events, and the main loop handles them.
 
-Each way in which a peer can stop ends the wait. A dead or restarted peer closes the connection, the launcher restarts a hung one, and an absent host is left out.
-A scheduled `pause` lasts until a later mission time, which a waiting sender would hold up. The armed faults therefore list the paused satellites, and nobody waits for those.
+Each way in which a peer can stop ends the wait. The launcher restarts a dead or hung peer, and an absent host is left out.
+A scheduled fault lasts until a later mission time, which a waiting sender would hold up. The armed faults therefore list the satellites that are down, and nobody waits for those.
 
 The first version listed only the paused satellites of the sender's own host, and hung on three hosts. Two attempts at a test for that passed all the same:
 in both, the leader knew of the pause before it routed the tiles.
+
+The second version assumed that a crashed peer refuses connections. But the launcher keeps its port open, so the kernel accepts them and nobody reads.
+The independent test of the fix showed the hang, after which every `resume` hung too. The list is now filled wherever a satellite is killed or paused.
 
 ## Cost
 The built-in job took 8.2 to 10.7 s before and 8.4 to 10.3 s after (three runs each, alternately, on three cores of a busy machine), with the same model.
@@ -33,4 +36,4 @@ A relay that waits for its next hop still keeps what it reads meanwhile in memor
 
 ## Test
 `tests/end_to_end/runs/test_large_transfers.py` lowers the queue's limit to 2 MiB. Without the wait, the exchange and the restoration lose tiles.
-Without the other hosts' paused satellites, the test on three hosts hangs.
+Without the other hosts' paused or crashed satellites, the test on three hosts hangs.

@@ -39,6 +39,8 @@ class Boundary(NamedTuple):
     """(fault id, fault, satellite) of each kill and each damaged disk."""
     dead: set[int]
     paused: set[int]
+    all_down: set[int]
+    """The dead and the paused nodes of all hosts."""
     armed: list[Fault]
     """For the FaultGate of every node."""
     leader_fault: Fault | None
@@ -46,8 +48,6 @@ class Boundary(NamedTuple):
     """The coordinator outage of the epoch so far."""
     unused_snapshots: Sequence[tuple[str, int]] = ()
     """The snapshots for a role's fault that has fired. Those that it restored no longer exist."""
-    all_paused: frozenset[int] = frozenset()
-    """Like paused, with the nodes of the other hosts."""
 
 
 class FaultCheckpoint(msgspec.Struct, frozen=True):
@@ -180,12 +180,10 @@ class FaultSchedule:
             (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
         )
         begun = [_build_event(*item) for item in rate_faults]
-        boundary = Boundary(begun, snapshots, [], set(), set(), [], None, 0.0)
+        boundary = Boundary(begun, snapshots, [], set(), set(), set(), [], None, 0.0)
         unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
-        fired = (self._active[key] for _, key in due if key in self._fired_ids)
-        pauses = [fault for fault in fired if fault.kind == "pause" and fault.end_s > start_s]
         self._advance_outages(previous_s, reached_s, deadline_s, boundary)
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
@@ -208,7 +206,6 @@ class FaultSchedule:
             snapshots=[snapshot for snapshot in snapshots if snapshot not in applied],
             fired=[item for item in boundary.fired if (item[0], item[2]) not in applied],
             paused=boundary.paused - boundary.dead,
-            all_paused=frozenset(node for fault in pauses for node in fault.targets),
             leader_fault=leader_fault,
             outage_s=sum(self._outages_s.get(epoch, {}).values(), 0.0),
             unused_snapshots=[
@@ -237,7 +234,9 @@ class FaultSchedule:
                 boundary.fired.extend((key, fault, satellite) for satellite in satellites)
             if start_s < fault.end_s:
                 boundary.armed.append(fault)
-                boundary.dead.update(satellites if fault.time_s < start_s else ())
+            if fault.time_s < start_s < fault.end_s:
+                boundary.dead.update(satellites)
+                boundary.all_down.update(fault.targets)
 
     def _is_between_plans(self, index: int, plan_faults: dict[str, Fault], start_s: float) -> bool:
         """Whether no plan contains the time_s of a row with roles. False once it has ended."""
@@ -312,6 +311,7 @@ class FaultSchedule:
         boundary.armed.append(msgspec.structs.replace(fault, includes_coordinator=False))
         if key in self._fired_ids:
             (boundary.paused if fault.kind == "pause" else boundary.dead).update(satellites)
+            boundary.all_down.update(fault.targets)
 
     def _arm_ground_outages(self, keys: list[str], start_s: float, boundary: Boundary) -> None:
         for key in keys:

@@ -11,17 +11,22 @@ from typing import TypeVar
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.factor_reporter import FactorReporter
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, ServerOptimizer
 from orbital_rebalancer.training.algorithms.metering import MeteredClient
+from orbital_rebalancer.training.codecs.packing import compute_checksum
 
 Result = TypeVar("Result")
+Owner = ClientAlgorithm | ServerOptimizer
 MAX_DEPTH = 8
 """Of the containers that _freeze_value compares. One may contain itself."""
 
 
 def _freeze_value(value: object, depth: int = 0) -> object:
     """Return a comparable copy of the numbers and arrays in value. Other objects are omitted."""
+    if isinstance(value, PackedUpdate):
+        return compute_checksum(value)
     if isinstance(value, int | float | np.number | np.ndarray):
         array = np.asarray(value)
         return repr(value) if array.dtype.hasobject else array.tobytes()
@@ -32,26 +37,38 @@ def _freeze_value(value: object, depth: int = 0) -> object:
     return None
 
 
-def call_twice(call: Callable[[], Result], owner: ClientAlgorithm | ServerOptimizer) -> Result:
+def _get_user_object(owner: Owner) -> Owner:
+    while isinstance(owner, FactorReporter | MeteredClient):
+        owner = owner.inner
+    return owner
+
+
+def _build_error(owner: Owner, effect: str) -> InputError:
+    method = "train" if isinstance(owner, ClientAlgorithm) else "compute_step"
+    return InputError(
+        f"training.algorithm = {owner.recipe.algorithm!r}: two calls of "
+        f"{type(_get_user_object(owner)).__name__}.{method} with equal tasks {effect}. Several "
+        "satellites can share the object and its module. Keep state in task.state, replace its "
+        "arrays instead of modifying them, and draw from np.random or random."
+    )
+
+
+def require_equal_results(first: object, second: object, owner: Owner) -> None:
+    """Raise InputError unless the numbers and arrays that two calls of owner gave are equal."""
+    if _freeze_value(first) != _freeze_value(second):
+        raise _build_error(owner, "returned different results")
+
+
+def call_twice(call: Callable[[], Result], owner: Owner) -> Result:
     """Return the result of call, which uses owner and returns numbers or arrays.
 
     Raise InputError if a second call changes that result, or an attribute of owner. A cache or a
     scratch array passes, and a counter that matters only in later rounds does not.
     """
-    algorithm = owner.recipe.algorithm
-    while isinstance(owner, FactorReporter | MeteredClient):
-        owner = owner.inner
-    result = call()
-    expected = _freeze_value(result)
-    attributes = {name: _freeze_value(value) for name, value in vars(owner).items()}
-    has_other_result = _freeze_value(call()) != expected
-    names = [key for key, item in vars(owner).items() if _freeze_value(item) != attributes.get(key)]
-    if has_other_result or names:
-        method = "train" if isinstance(owner, ClientAlgorithm) else "compute_step"
-        effect = "returned different results" if has_other_result else f"changed self.{names[0]}"
-        raise InputError(
-            f"training.algorithm = {algorithm!r}: two calls of {type(owner).__name__}.{method} "
-            f"with equal tasks {effect}. Several satellites can share the object and its module. "
-            "Keep state in task.state, and draw from np.random or random."
-        )
+    result, attributes = call(), vars(_get_user_object(owner))
+    expected = {name: _freeze_value(value) for name, value in attributes.items()}
+    require_equal_results(result, call(), owner)
+    for name, value in attributes.items():
+        if _freeze_value(value) != expected.get(name):
+            raise _build_error(owner, f"changed self.{name}")
     return result

@@ -1,7 +1,7 @@
 """Takes a scenario's model through everything that a run does with it, before the run starts."""
 
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -23,7 +23,7 @@ from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.client_round import ClientInput
-from orbital_rebalancer.training.codecs.packing import add_updates, compute_checksum
+from orbital_rebalancer.training.codecs.packing import add_updates
 from orbital_rebalancer.training.components import get_components
 from orbital_rebalancer.training.global_random import import_seeded_object
 from orbital_rebalancer.training.models.export import read_model, save_model
@@ -34,7 +34,7 @@ from orbital_rebalancer.training.models.stages import (
     list_stages,
 )
 from orbital_rebalancer.training.recipes import list_recipes
-from orbital_rebalancer.training.repeatability import call_twice
+from orbital_rebalancer.training.repeatability import call_twice, require_equal_results
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import (
     ServerState,
@@ -139,7 +139,12 @@ def warm_up_training(scenario: Scenario, trainer: Trainer, dataset: Dataset, wor
 
 
 def _compute_update_sum(
-    trainer: Trainer, state: ServerState, recipe: Recipe, tiles: ByteArray, labels: IntArray
+    trainer: Trainer,
+    state: ServerState,
+    recipe: Recipe,
+    tiles: ByteArray,
+    labels: IntArray,
+    prepare_call: Callable[[], None] = lambda: None,
 ) -> PackedUpdate:
     layout = trainer.model.layout
     samples = np.split(np.arange(len(labels)), np.cumsum(SAMPLE_COUNTS[:-1]))
@@ -147,7 +152,10 @@ def _compute_update_sum(
     broadcast = build_broadcast(layout, state, recipe, np.array(counts))
     rng = np.random.default_rng(0)
     inputs = (ClientInput(tiles[sample], labels[sample], rng, {}) for sample in samples)
-    updates = [compute_update(trainer.model, recipe, broadcast, item).update for item in inputs]
+    updates = []
+    for item in inputs:
+        prepare_call()
+        updates.append(compute_update(trainer.model, recipe, broadcast, item).update)
     return add_updates(updates)
 
 
@@ -157,24 +165,32 @@ def _run_round(
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(scenario.seed))
     timeout_s, is_custom = scenario.cluster.stall_timeout_s, is_import_path(recipe.algorithm)
     components, is_repeated = get_components(layout, recipe), is_custom and not is_resuming()
-    update_sums: list[PackedUpdate] = []
 
-    def compute_sum() -> int:
+    def compute_sum(state: ServerState, prepare_call: Callable[[], None]) -> PackedUpdate:
         with limit_call(f"local training with {recipe.algorithm!r}", timeout_s):
-            update_sums[:] = [_compute_update_sum(trainer, state, recipe, tiles, labels)]
-        return compute_checksum(update_sums[0])
+            return _compute_update_sum(trainer, state, recipe, tiles, labels, prepare_call)
 
-    def take_step() -> ServerState:
+    def take_step(state: ServerState, update_sum: PackedUpdate) -> ServerState:
         name = f"the server's step of {recipe.algorithm!r}"
         with limit_call(name, timeout_s) if is_custom else nullcontext():
-            return apply_update(layout, state, recipe, update_sums[0]).state
+            return apply_update(layout, state, recipe, update_sum).state
 
+    rounds = []
     for round_index in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
-        if is_repeated and round_index:  # TorchScript's rounding may change during the first round.
-            call_twice(compute_sum, components.client)
-        else:
-            compute_sum()
-        state = call_twice(take_step, components.server) if is_repeated else take_step()
+        train = partial(compute_sum, state, lambda: None)
+        # TorchScript's rounding may change during the first round.
+        update_sum = (
+            call_twice(train, components.client) if is_repeated and round_index else train()
+        )
+        step = partial(take_step, state, update_sum)
+        next_state = call_twice(step, components.server) if is_repeated else step()
+        rounds.append((state, update_sum, next_state))
+        state = next_state
+    # A running maximum looks like a cache to call_twice, so new objects repeat each call.
+    for previous_state, update_sum, next_state in rounds[1:] if is_repeated else ():
+        new_sum = compute_sum(previous_state, get_components.cache_clear)
+        require_equal_results(update_sum, new_sum, components.client)
+        require_equal_results(next_state, take_step(previous_state, update_sum), components.server)
     return expand_published_parameters(layout, state)
 
 

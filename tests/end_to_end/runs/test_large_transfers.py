@@ -91,15 +91,18 @@ def test_all_tiles_arrive_on_both_engines(start_job, tmp_path, case):
     assert first == second
 
 
-def test_sender_does_not_wait_for_a_paused_satellite_of_another_host(
-    start_job, etcd_settings, host_addresses, tmp_path
+@pytest.mark.parametrize("kind", ["pause", "crash"])
+def test_sender_does_not_wait_for_a_failed_satellite_of_another_host(
+    start_job, etcd_settings, host_addresses, tmp_path, kind
 ):
     """The relay stops after its last report, so the next epoch's tiles are still sent to it."""
     options = build_options({"data.tile_bytes": 2e5, "training.horizon_s": 80})  # for two epochs
     start_job("run", "reference", "--engine", "in-process", *options).wait()
     schedules = (epoch.plans[0].schedule for epoch in read_epochs(tmp_path / "reference"))
     start_s = max(schedule.start_s for schedule in schedules if len(schedule.transfers))
-    options += build_options(write_faults(tmp_path / "faults.csv", [f"{start_s - 1e-6},pause,b,2"]))
+    options += build_options(
+        write_faults(tmp_path / "faults.csv", [f"{start_s - 1e-6},{kind},b,2"])
+    )
     expected = start_job("run", "one-host", "--engine", "in-process", *options).wait()
     options += "--hosts", host_addresses, "--run-name", tmp_path.name, *build_options(etcd_settings)
     launchers = [

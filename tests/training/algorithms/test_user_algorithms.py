@@ -332,6 +332,18 @@ class LateDecayServer(Server):
         return task.change / (1 + self.step_count // 100)
 
 
+class RunningMaximumClient(Client):
+    def train(self, task):
+        change = super().train(task)
+        self.bound = max(vars(self).get("bound", 1e-9), np.abs(change).max())
+        return change * (0.1 / self.bound)
+
+
+class FirstScaleServer(Server):
+    def compute_step(self, task):
+        return 0.1 * task.change / vars(self).setdefault("scale", np.abs(task.change).max())
+
+
 class CachingClient(Client):
     def train(self, task):
         mask = vars(self).setdefault("mask", np.arange(self.layout.size) % 2)
@@ -352,6 +364,8 @@ def validate_algorithm():
     [
         (ResidualClient, Server, "ResidualClient.train with equal tasks returned different"),
         (Client, MomentumServer, "MomentumServer.compute_step with equal tasks returned different"),
+        (RunningMaximumClient, Server, "RunningMaximumClient.train with equal tasks returned"),
+        (Client, FirstScaleServer, "FirstScaleServer.compute_step with equal tasks returned"),
         (Client, LateDecayServer, "changed self.step_count"),
     ],
 )

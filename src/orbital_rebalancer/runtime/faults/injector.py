@@ -142,7 +142,7 @@ class Injector:
             self.resume_coordinators()
         boundary = self._stores.begin_attempt(begin)
         self.paused.intersection_update(self._supervisor.children)
-        self._arm_faults(ArmedFaults(begin.tag, boundary.armed, boundary.all_paused))
+        self._arm_faults(ArmedFaults(begin.tag, boundary.armed, frozenset(boundary.all_down)))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":
             self._paused_term = begin.tag.term

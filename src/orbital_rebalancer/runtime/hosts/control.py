@@ -171,8 +171,8 @@ class ArmedFaults(msgspec.Struct, frozen=True):
 
     tag: Tag
     faults: list[Fault]
-    paused: frozenset[int] = frozenset()
-    """The nodes of all hosts that read nothing under tag."""
+    down: frozenset[int] = frozenset()
+    """The nodes of all hosts that read nothing under tag. A dead one's port stays open."""
 
 
 class FetchHistory(msgspec.Struct, frozen=True, tag=True):

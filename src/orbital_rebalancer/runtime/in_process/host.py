@@ -204,7 +204,7 @@ class InProcessHost(InProcessLoop):
 
     def _apply_faults(self, begin: BeginEpoch) -> tuple[Boundary, effects.FaultTimeline]:
         if self._injector is None:
-            return Boundary([], [], [], set(), set(), [], None, 0.0), effects.FaultTimeline()
+            return Boundary([], [], [], set(), set(), set(), [], None, 0.0), effects.FaultTimeline()
         boundary, count = self._injector.begin_attempt(begin), self._satellite_count
         for satellite in self.host.satellites:
             if satellite in boundary.dead:

@@ -167,15 +167,15 @@ class SatelliteProcess(SatelliteNode):
         """
         if self._links.is_congested(endpoint):
             self._flush_buffers()
-            while self._links.is_congested(endpoint) and not self._is_paused(endpoint):
+            while self._links.is_congested(endpoint) and not self._is_down(endpoint):
                 self._poller.dispatch_events(None)
         self._links.queue_frame(endpoint, frame)
 
-    def _is_paused(self, endpoint: int) -> bool:
-        """Whether a scheduled fault has stopped endpoint until a later mission time."""
+    def _is_down(self, endpoint: int) -> bool:
+        """Whether a scheduled fault has stopped or killed endpoint until a later mission time."""
         is_satellite = endpoint < self._host.topology.satellite_count
-        may_pause = is_satellite and self._host.job.has_faults
-        return may_pause and endpoint in self._read_armed_faults().paused
+        may_be_down = is_satellite and self._host.job.has_faults
+        return may_be_down and endpoint in self._read_armed_faults().down
 
     def send_notification(self, notification: Notification) -> None:
         self._history.flush()  # the notification may end the attempt, and then this process
