@@ -177,7 +177,9 @@ def validate_sizes(scenario, world, schedule, up, collected):
         assert min_bits * (1 - 1e-12) < hop["bits"] <= max_bits
     for satellite, start_s, end_s in schedule.training.tolist():
         (cost,) = costs
-        work = cost.fixed_sample_cost + cost.sample_cost * schedule.sample_counts[satellite].sum()
+        sample_count = schedule.sample_counts[satellite].sum()
+        work = cost.fixed_sample_cost + cost.sample_cost * sample_count
+        work -= sum(each * max(count - sample_count, 0) for count, each in cost.first_tile_costs)
         assert end_s - start_s >= work / world.tiles_per_s[satellite] - TOLERANCE_S
 
 
