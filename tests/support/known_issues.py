@@ -4,6 +4,8 @@ import contextlib
 
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
+
 
 def mark_known_issue(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
@@ -16,3 +18,13 @@ def guard_setup():
         yield
     except AssertionError as error:
         raise RuntimeError(f"the set-up failed: {error}") from error
+
+
+@guard_setup()
+def is_refused(function, *arguments):
+    """Return whether the call raises InputError. pytest.raises would not raise AssertionError."""
+    try:
+        function(*arguments)
+    except InputError:
+        return True
+    return False

@@ -1,0 +1,96 @@
+"""Open bugs that hold up a lease or a checkpoint while another route works."""
+
+import pytest
+from support.known_issues import mark_known_issue
+from support.table_jobs import (
+    ORBIT_JOB,
+    SMALL_JOB,
+    build_crosslink,
+    build_mesh,
+    build_pass,
+    run_scenario,
+)
+
+pytestmark = pytest.mark.processes
+
+MESH = build_mesh(range(6))
+TWO_STATIONS = [*MESH, build_pass(0, 1), build_pass(1, 4)]
+LATE_PASSES = [build_pass(0, 6, 6000, 6600), build_pass(0, 0, 12_000, 12_600)]
+
+
+def has_reached_target_by(horizon_s, directory, contacts, fault):
+    settings = ORBIT_JOB | {"training.horizon_s": horizon_s}
+    return run_scenario(directory, settings, contacts=contacts, faults=[fault]).reached_target
+
+
+@mark_known_issue("later checkpoints wait at the ground for an earlier one on a crashed relay")
+def test_late_checkpoint_does_not_block_later_versions(tmp_path):
+    """sat6 carries the first two checkpoints, and sat7 four that meet the target."""
+    contacts = [*MESH, build_pass(0, 0, 0, 10), *LATE_PASSES]
+    contacts += [build_crosslink(0, 6, 41, 49), build_pass(0, 6, 100, 200)]
+    contacts += [build_crosslink(0, 7, 241, 249), build_pass(1, 7, 300, 900)]
+    assert has_reached_target_by(900, tmp_path, contacts, (95, "crash", "sat6", 240))
+
+
+@mark_known_issue("a parcel avoids a relay for good after one failed hop")
+def test_checkpoints_use_a_relay_that_has_recovered(tmp_path):
+    contacts = [*MESH, build_pass(0, 0, 0, 10), *LATE_PASSES, build_crosslink(0, 6, 241, 249)]
+    contacts += [build_crosslink(6, 7, 300, 900), build_pass(1, 7, 280, 900)]
+    assert has_reached_target_by(900, tmp_path, contacts, (299, "crash", "sat7", 3))
+
+
+@mark_known_issue("a link that was down when its pass began is avoided for all of it")
+def test_lease_uses_a_pass_after_a_brief_link_drop(tmp_path):
+    passes = [build_pass(0, 0, start_s, start_s + 600) for start_s in range(5000, 24_000, 6000)]
+    assert has_reached_target_by(5600, tmp_path, MESH + passes, (4999, "link_drop", "gs0;sat0", 2))
+
+
+@mark_known_issue("a lease waits on a link whose rate is 0")
+def test_lease_avoids_a_link_without_carrier(tmp_path):
+    settings, faults = ORBIT_JOB | {"training.horizon_s": 6000}, [(0, "slow_link", "gs0", 3e4, 0)]
+    assert run_scenario(tmp_path, settings, contacts=TWO_STATIONS, faults=faults).reached_target
+
+
+@mark_known_issue("checkpoints are routed by the nominal rates of the stations")
+def test_checkpoints_avoid_a_slow_station(tmp_path):
+    settings = ORBIT_JOB | {"training.horizon_s": 1400}  # 13 times the time with gs0 down
+    faults = [(25, "slow_link", "gs0", 30_000, 0.005)]
+    assert run_scenario(tmp_path, settings, contacts=TWO_STATIONS, faults=faults).reached_target
+
+
+@mark_known_issue("a relay that waits for energy still gets a parcel of every checkpoint")
+def test_checkpoints_avoid_a_relay_with_low_income(tmp_path):
+    """A checkpoint takes over 30 s on one downlink, so it is cut into two parcels."""
+    contacts = [*MESH, build_pass(0, 3, rates_bps=[4e6]), build_pass(1, 4, rates_bps=[4e6])]
+    settings = ORBIT_JOB | {
+        "energy.initial_wh": 49.5,
+        "energy.eclipse_factor": 1,
+        "training.tiles_per_s": 0.2,
+        "training.target_accuracy": 0.72,
+        "training.horizon_s": 2500,
+    }
+    faults = [(25, "low_income", "sat3", 30_000, 0.17)]  # 10.25 W for an idle load of 10 W
+    assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target
+
+
+@mark_known_issue("an outdated checkpoint takes a third of a short pass")
+def test_short_pass_carries_the_newest_checkpoints(tmp_path):
+    """A checkpoint needs 11 s, so the pass of 38 s can carry the three that the target needs."""
+    contacts = [build_crosslink(0, index, rate_bps=1e10) for index in (1, 2, 3)]
+    contacts += [build_pass(0, 0, 0, 5, [1e9]), build_pass(0, 1, 500, 538, [1e8, 8e6])]
+    contacts.append(build_pass(0, 1, 2000, rates_bps=[1e8, 8e6]))
+    settings = SMALL_JOB | {
+        "constellation.period_s": 5700,
+        "data.tiles_per_satellite": 1000,
+        "data.tile_bytes": 49_152,
+        "data.skew": "iid",
+        "planner.policy": "none",
+        "training.model_bytes": 4e7,
+        "training.aggregator": "orbit",
+        "training.algorithm": "fedavg",
+        "training.samples_per_round": 16,
+        "training.tiles_per_s": 2,
+        "training.target_accuracy": 0.5,
+        "training.horizon_s": 4000,
+    }
+    assert run_scenario(tmp_path, settings, contacts=contacts).mission_time_s < 2000

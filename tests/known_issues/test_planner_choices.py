@@ -1,0 +1,119 @@
+"""Open bugs that make a job without faults idle, or much later than it could be."""
+
+import pytest
+from support.known_issues import mark_known_issue
+from support.table_jobs import build_crosslink, build_pass, plan_scenario, run_scenario
+
+pytestmark = pytest.mark.processes
+
+MESH_JOB = {
+    "constellation.planes": 2,
+    "constellation.satellites_per_plane": 4,
+    "constellation.altitude_km": 6000,
+    "links.max_range_km": 20_000,
+    "training.tiles_per_s": 1,
+    "training.model_bytes": 1e7,
+}
+PLANE_JOB = {"constellation.planes": 1, "ground.uplink_rate_bps": 1e5}
+
+
+@mark_known_issue("the rounds stay too short for the first sample of a slow satellite")
+def test_fast_satellite_with_few_tiles_does_not_idle_the_job(tmp_path):
+    label_counts = [(f"sat{index}", *[400 if index else 25] * 10) for index in range(8)]
+    tables = {"overrides": [("sat0", 500, 250 * 2.7e7)], "label_counts": label_counts}
+    assert run_scenario(tmp_path, MESH_JOB | {"training.horizon_s": 1000}, **tables).reached_target
+
+
+@mark_known_issue("the interval between solves grows past the length of a contact")
+def test_move_uses_the_first_contact_with_the_only_holder_of_a_class(tmp_path):
+    contacts = [build_crosslink(index, (index + 1) % 6) for index in range(6)]
+    contacts.append(build_pass(0, 0, rates_bps=[1e9]))
+    contacts += [build_crosslink(2, 6, start_s, start_s + 240) for start_s in (4500, 10_200)]
+    label_counts = [(f"sat{index}", *[300] * 7, 0, 0, 0) for index in range(6)]
+    label_counts.append(("sat6", *[0] * 7, 1000, 1000, 1000))
+    settings = {"constellation.period_s": 5700, "training.horizon_s": 12_000}
+    settings |= {"training.tiles_per_s": 0.05, "training.model_bytes": 1e7}
+    result = run_scenario(tmp_path, settings, contacts=contacts, label_counts=label_counts)
+    assert result.reached_target
+    assert result.mission_time_s < 10_200
+
+
+@mark_known_issue("the reserve for relaying prices a hop at the median contact, even a slow pass")
+def test_more_stations_do_not_delay_a_job(tmp_path):
+    settings = PLANE_JOB | {
+        "constellation.satellites_per_plane": 6,
+        "constellation.altitude_km": 4000,
+        "links.max_range_km": 16_000,
+        "ground.rate_bps": 5e6,
+        "data.tiles_per_satellite": 4000,
+        "data.skew": "shards",
+    }
+    one_station = run_scenario(tmp_path / "one", settings | {"ground.stations": [[46, -119]]})
+    eight_stations = run_scenario(tmp_path / "eight", settings)
+    assert eight_stations.mission_time_s <= 2 * one_station.mission_time_s
+
+
+@mark_known_issue("a standby does not train, even if it has the only fast processor")
+def test_fastest_satellite_trains_wherever_it_is_in_the_ring(tmp_path):
+    settings = PLANE_JOB | {
+        "constellation.satellites_per_plane": 12,
+        "constellation.altitude_km": 1200,
+        "links.max_range_km": 6000,
+        "links.pattern": "rings",
+        "ground.rate_bps": 1e8,
+        "data.tiles_per_satellite": 4000,
+        "data.skew": "iid",
+        "training.tiles_per_s": 0.2,
+        "training.model_bytes": 1e7,
+    }
+    first, second = (
+        run_scenario(tmp_path / name, settings, overrides=[(name, 20)]) for name in ("sat1", "sat2")
+    )
+    assert first.mission_time_s <= 2 * second.mission_time_s
+
+
+@mark_known_issue("the cost model selects the leader without the roll-out of the other one")
+def test_planner_selects_the_faster_leader(tmp_path):
+    settings = PLANE_JOB | {
+        "constellation.satellites_per_plane": 6,
+        "constellation.altitude_km": 6000,
+        "links.max_range_km": 20_000,
+        "links.min_rate_bps": 1e7,
+        "links.max_rate_bps": 2.5e7,
+        "energy.idle_w": 5,
+        "energy.reserve_wh": 40,
+        "data.tile_bytes": 49_152,
+        "data.tiles_per_satellite": 300,
+        "data.skew": "shards",
+        "data.classes_per_satellite": 3,
+        "training.tiles_per_s": 10,
+        "training.target_accuracy": 0.75,
+        "training.max_samples_per_round": 256,
+        "training.horizon_s": 40_000,
+        "training.algorithm": "kfac",
+    }
+    in_orbit = run_scenario(tmp_path / "orbit", settings | {"training.aggregator": "orbit"})
+    planned = run_scenario(tmp_path / "planned", settings)
+    assert planned.mission_time_s <= 1.4 * in_orbit.mission_time_s
+
+
+@mark_known_issue("the forecast moves tiles into stores that are all full")
+def test_forecast_moves_no_tile_into_a_full_store(tmp_path):
+    settings = {
+        "constellation.planes": 4,
+        "constellation.satellites_per_plane": 4,
+        "constellation.altitude_km": 4000,
+        "links.max_range_km": 9000,
+        "links.terminal_count": 2,
+        "ground.rate_bps": 5e6,
+        "ground.uplink_rate_bps": 1e5,
+        "ground.terminal_count": 1,
+        "data.tiles_per_satellite": 4000,
+        "data.tile_bytes": 2.7e7,
+        "data.storage_bytes": 4000 * 2.7e7,
+        "data.skew": "shards",
+        "training.tiles_per_s": 5,
+        "training.max_samples_per_round": 2048,
+        "training.target_class_recall": 0.5,
+    }
+    assert plan_scenario(tmp_path, settings).moved_tile_count == 0
