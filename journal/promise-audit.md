@@ -17,6 +17,8 @@ column names the comparison in the output of `benchmarks/fault_check`. Of the pr
 | A tile that was stored as a reference arrives with its pixels. | The digest of the first copy that the audit saw | `P1 pixels` |
 | A captured tile has no owner before its time, and then belongs to its satellite. | The cameras' schedule | `P1 capture` |
 | A loss never goes unnoticed, and `resume` returns the recoverable tiles. | The stores, the summary and the exit status | `P1 verdict`, `P1 resume returns tiles`, `exit status` |
+| No tile is missing at the end that the job could have restored. | The contact plan, the horizon and the budget, [as below](#tiles-that-are-missing-at-the-end) | `P1 restorable tiles are restored` |
+| The summary states the losses of every owner, and no stored capture counts as skipped or missed. | Each owner's files, the reports, and `cameras/` | `P1 loss is stated`, `P1 stored capture is stated` |
 | Each training row of a manifest or source function is one tile. | The rows that the driver wrote | `one tile per row` |
 | Versions are durable, only increase, and never roll back. | The entries that a client read while the job ran, and the files' hashes after every kill | `P2 confirmed entries are final`, `P2 versions`, `P2 file is intact`, `P2 extends the head` |
 | A model is on most hosts before its commit. | The hosts' directories after every kill | `P2 file is on most hosts` |
@@ -26,7 +28,7 @@ column names the comparison in the output of `benchmarks/fault_check`. Of the pr
 | Every stage exports the model's shapes. | The files of all versions | `stages have the model's shapes` |
 | A round counts a tile at most once, from its owner, on the ground too. | Each update's recorded tiles and checksum | `P3 once`, `P3 trained by the owner`, `P3 sum` |
 | An update enters one step, also after a repair or in FedBuff, with its true staleness. | The same, and the steps of leaders and standbys | `P3 update is applied once`, `P3 staleness`, `P3 step input`, `P2 replicas agree` |
-| No satellite spends its reserve, even with a low income. No crash refunds energy. | One integral of the recorded actions and the true income | `P4 reserve`, `P4 charged`, `P4 free repeats` |
+| No satellite spends its reserve, even with a low income. No crash refunds energy. | One integral of the recorded actions and the true income | `P4 reserve`, `P4 charged`, `P4 gauge is intact`, `P4 free repeats` |
 | The stated energy covers everything, and stays within the budget. | The sum of the recorded actions | `energy is stated`, `energy budget` |
 | Every message fits into a contact, and a stopped node sends none. | The contact plan and the faults | `links …` |
 | A kill and `resume`, a freeze, overload, the engine and the number of hosts change no result. Nor do deleted or edited inputs, or damaged snapshots. | Every key of the summary, except wall-clock times and counts of restarts | `same result` |
@@ -57,12 +59,48 @@ A short run first measures each job's duration, energy and accuracy, from which 
 1. The reference is in-process, and has no real fault.
 2. The second run's inputs are deleted or overwritten, and it is killed and resumed four times, twice with damaged snapshots. It must give the reference's summary.
 3. The third has kills and stops of satellites and coordinators, and empty, old and corrupt disks, both live and while stopped. On three hosts,
-   one is also frozen, restarted without a directory, replaced by an empty one, and given a damaged archive and input.
+   one is also frozen, restarted without a directory, replaced by an empty one, and given a damaged archive and input. If the ground trains and has an archive, its tile files are damaged too.
 
 Sparse plans and compaction need 2,000 satellites and 256 epochs, so these jobs lower both thresholds. Two further jobs cross the real ones.
 
 **The audit can fail.** After each reference run, it is given up to 17 tampered copies of the record, such as a repeated handoff, a tile that is trained twice,
 an uncharged hop, a repeated event and a corrupt segment. Each must give its violation.
+
+## Tiles that are missing at the end
+The audit used to accept any missing tile that the summary counted. It compared only the total, and no fault touched the ground's files. `losses.py` now applies
+these rules to every case, pair and mode. Their author did not write the [restorations](tile-restoration.md), except for the one fix in the findings.
+
+**A tile that the archive or a disk has must not be missing, if the job could have restored it.** It could, if all of this holds:
+
+| Condition | Derived from |
+|---|---|
+| The loss was known or noticeable. | The first commit that reports it, or the time at which the driver deleted its file. A flipped byte counts only from its report. |
+| A route to the owner, and without an archive to the copy, then existed for a quarter of the horizon, but at most 600 s. | The contacts, relays included, sampled at 400 times up to the horizon. The times of scheduled faults and of stopped hosts do not count. |
+| After that, the route could carry all missing tiles three times. | Its narrowest link, and `data.tile_bytes` |
+| The budget that was left at the loss covers their energy 20 times. | The commits' energy, and an uplink with one relay |
+
+The ground's own tiles need no link, so they have no condition. A job that a budget, a divergence or `--finish` ended has only the time up to that end.
+The margins make the rule miss a restoration that was barely possible. It does not consider the batteries or a full store, which do not bind in these jobs.
+
+**Whatever is still missing with a copy, `resume` must bring back.** The driver doubles the horizon if needed, lifts the budget, and audits the continued run again.
+
+**The summary must state each loss.** Each owner's count, also the ground's, covers its absent tiles, and `lost_tile_count` covers those and the logged losses.
+A capture that the audit saw in a store or in `cameras/` has an owner once its satellite's reports have passed it. Until then, it counts as unreported.
+
+### The modes
+The group `modes` has ten jobs of 18 satellites, with fixed limits and a fixed order of faults. Captures, FedBuff, ground training and a fixed duration under a lease each
+run on one host and on three. Captures and ground training also run without an archive, so that the summary has losses to state.
+
+| Jobs | Faults |
+|---|---|
+| All | The job is killed and two stores are emptied. A live store is deleted, and a satellite is killed. |
+| On one host; on three | The coordinator is killed. A host is killed, and returns without its stores. |
+| All but ground training without an archive | A live store is corrupted. |
+| Ground training | Of the ground's tile files, one is deleted and one corrupted on every host, both while stopped and live. Without an archive, this happens once, and `resume --finish` follows. |
+| FedBuff, and the fixed duration | Two more stores are emptied after 90% of the horizon, which leaves them to `resume`. |
+
+A job fails if it ends before its faults, or if they cost no tile. Without an archive, the driver destroys only ground files whose tiles no satellite still has.
+If one has, `resume` does not return them and the audit fails. That is part of the known issue that such a job cannot train on.
 
 ## Findings
 | Features | Symptom | Outcome |
@@ -70,6 +108,7 @@ an uncharged hop, a repeated event and a corrupt segment. Each must give its vio
 | Ground training and `slow_link` | The ground knew a rate 3 s before the link slowed down, and `check` failed. | [Fixed](bugs/station-measures-later-hops.md) |
 | A long transfer and two kills | `resume` discarded the battery gauges, and gave another model. `check` passed, and so did every run with one kill. | [Fixed](bugs/second-resume-drains-batteries.md) |
 | Several hosts and a damaged input | A host that needed 13 s to restore it was left out, so the result changed. The manual promised the same result without that condition. | The manual now states it. |
+| FedBuff, and a loss in the last minute | The tiles stayed missing, although their owner was within reach. | [Fixed](bugs/fedbuff-late-loss-not-restored.md) |
 | A restoration that ends at the horizon | The message advised a plain `resume`, which ends at once. | It now advises a later horizon. |
 | Failure shares whose bursts are shorter than the restoration's epochs | Most satellites miss every poll, and tiles stay missing until the horizon. | The run says so, and exits 4. The default bursts are longer. |
 
@@ -82,7 +121,7 @@ an uncharged hop, a repeated event and a corrupt segment. Each must give its vio
 | A replaced host's step was not recorded. | The driver had deleted that history. It now keeps a copy. |
 | `check` failed a stopped job. | The driver had corrupted a tile that no satellite had read yet. |
 | A replacement host waited without a commit. | The job had ended meanwhile. The driver now resumes the other hosts, as the manual says. |
-
+| Tiles of a capture job had no owner. | Format 9 makes the tiles on board at the start initial tiles, which the audit's reader did not know. |
 | `sweep --forecast` differed from the run's forecast by 0.2%. | A seed of a sweep also varies the start time. With `--fixed-start`, they are equal. |
 
 ## Results

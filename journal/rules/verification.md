@@ -129,12 +129,14 @@ python -m benchmarks.fault_check OUTPUT_DIRECTORY cases -- examples/orbit.toml -
 ```
 
 Instead of `cases`, you can name some of them, separated by commas. `pairs` runs the [jobs that cover every two features](../promise-audit.md).
+`modes` runs [ten quick jobs](../promise-audit.md#the-modes) with captures, FedBuff, ground training and a fixed duration, on one host and on three. `all` is these three groups.
+Every run fails if it ends with a [restorable tile missing](../promise-audit.md#tiles-that-are-missing-at-the-end), or with a loss that its summary omits.
 
 | Cases | Faults |
 |---|---|
 | `resume`, `resume_often`, `freezes`, `overload`, `hosts_none`, `hosts_resume` | The whole job is killed and resumed, frozen, confined to one busy core, or split over three hosts. The result must equal that of `none`. |
 | `auxiliaries` | Model workers and other auxiliary processes are killed or stopped. The result must equal that of `none`. |
-| `unnoticed_damage` | Received tiles are corrupted until the job ends. If the summary calls any tile recoverable, `resume` must return it. |
+| `unnoticed_damage` | Received tiles are corrupted until the job ends. `resume` must return every missing tile that has a copy. |
 | `read_outages`, `read_sectors`, `journals` | All reads of a store fail for two commits, one sector fails for good, or a journal is truncated. Only the tiles in a bad sector may stay missing. The read errors are injected at `os.preadv`. |
 | `handoffs` | The source or the target of a transfer is emptied, or one of its tiles is corrupted, while the other end is killed. |
 | `signals`, `hangs`, `disks`, `mixed` | The coordinator, or a satellite that is sending or receiving, fails. |
