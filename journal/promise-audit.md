@@ -97,10 +97,23 @@ run on one host and on three. Captures and ground training also run without an a
 | On one host; on three | The coordinator is killed. A host is killed, and returns without its stores. |
 | All but ground training without an archive | A live store is corrupted. |
 | Ground training | Of the ground's tile files, one is deleted and one corrupted on every host, both while stopped and live. Without an archive, this happens once, and `resume --finish` follows. |
-| FedBuff, and the fixed duration | Two more stores are emptied after 90% of the horizon, which leaves them to `resume`. |
+| FedBuff, and the fixed duration | Two more stores are emptied after 90% of the horizon, so that `resume` may have to restore them. |
 
 A job fails if it ends before its faults, or if they cost no tile. Without an archive, the driver destroys only ground files whose tiles no satellite still has.
 If one has, `resume` does not return them and the audit fails. That is part of the known issue that such a job cannot train on.
+
+### Both rules can fail
+Five modes ran on the source of commit 1a5ca77b, which precedes the fixes. Its gauges have no CRC, so `P4 gauge is intact` failed as well.
+
+| Mode | Violation on that source |
+|---|---|
+| `mode-duration` | `P1 restorable tiles are restored`: a satellite lacked 382 tiles from 17 s to 600 s. `P1 resume returns tiles`: none of 896 came back. |
+| `mode-ground-no-archive` | `P1 loss is stated`: the summary omitted the ground's 28 tiles. |
+| `mode-captures-no-archive` | `P1 stored capture is stated`: a satellite's reports omitted 2 stored captures. |
+| `mode-ground` | `result`: `resume` exited 2 although the archive had the ground's tiles. |
+| `mode-fedbuff` | None in this run |
+
+`tests/benchmark_tools/test_fault_check_losses.py` gives each rule a record on both sides of its conditions.
 
 ## Findings
 | Features | Symptom | Outcome |

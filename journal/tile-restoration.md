@@ -12,7 +12,7 @@ In every mode, each host reads and verifies its satellites' tiles when the run e
 | A satellite, while the ground leads rounds | Every round's report | Beside the rounds | The same |
 | A satellite, while a satellite leads | The reports to the leader | Between two leases, if that is brief. At once if a class has lost nearly all tiles. | The leader returns its lease as soon as it and the owner reach a station, and the next grant carries the tiles. |
 | A satellite, while the ground trains | The reports of downlink plans | Only a class without any tile | Ten polls for each horizon. Plans with uplinks take up to half of the time. |
-| A satellite, under FedBuff | Its sessions | Epochs of transfers, in up to half of each pass | The same. In the second half, a satellite without a plan for a tenth of the horizon is polled. |
+| A satellite, under FedBuff | Its sessions | Epochs of transfers, in up to half of each pass | The same, with [shorter epochs near the horizon](bugs/fedbuff-late-loss-not-restored.md). In the second half, a satellite without a plan for a tenth of the horizon is polled. |
 | A satellite that captures | As in its mode | As in its mode. [Its store keeps the room](bugs/captures-take-storage-of-missing-tiles.md). | As in its mode |
 | A satellite, without an archive | As in its mode | [A former owner's copy](last-copies.md) returns with its next report. | The same |
 | The ground | The leader verifies its tile files at the start of a term and before it finishes, and host 0 before the summary. | From the leader's memory, another host or the archive, without an epoch | The same |

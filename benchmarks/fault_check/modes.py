@@ -31,10 +31,10 @@ MODES: dict[str, Features] = {
 SCALES = {
     "ground": Scale(duration_s=490, accuracy=0.98),
     "fedbuff": Scale(duration_s=200),
-    "downlink": Scale(duration_s=50),
+    "downlink": Scale(duration_s=70),
     "orbit": Scale(duration_s=400),
 }
-"""By the first feature. Each job lasts about 30 to 70 epochs."""
+"""By the first feature. Each job lasts about 30 to 80 epochs."""
 LATE_FAULT_SHARE = 0.9
 """Of the horizon. A loss after it is usually left to `resume`."""
 
