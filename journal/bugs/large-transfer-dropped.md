@@ -30,6 +30,9 @@ in both, the leader knew of the pause before it routed the tiles.
 The second version assumed that a crashed peer refuses connections. But the launcher keeps its port open, so the kernel accepts them and nobody reads.
 The independent test of the fix showed the hang, after which every `resume` hung too. The list is now filled wherever a satellite is killed or paused.
 
+The same test then froze a whole host in mid-transfer. The launchers learned that a host is left out only at the next attempt, which needed the waiting sender's report.
+The leader now tells them at once. A sender also stops waiting for a coordinator that has been replaced; that case has no test.
+
 ## Cost
 The built-in job took 8.2 to 10.7 s before and 8.4 to 10.3 s after (three runs each, alternately, on three cores of a busy machine), with the same model.
 A relay that waits for its next hop still keeps what it reads meanwhile in memory, up to one epoch's traffic.

@@ -1,9 +1,11 @@
 """A link carries many times its queue's limit in one epoch, and the engines still agree."""
 
 import pytest
+from support.commands import TIMEOUT_S, wait_until
 from support.engines import select_results
 from support.etcd import SECRET
 from support.launchers import HOST_COUNT, build_options, get_outcome, read_epochs, write_faults
+from support.processes import suspend_processes
 
 from orbital_rebalancer.base.engines import ENGINES
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
@@ -12,6 +14,20 @@ SMALL_QUEUES = """
 from orbital_rebalancer.transport import connection, links
 
 connection.MAX_QUEUE_BYTES, links.WINDOW_BYTES = 2**21, 2**18
+"""
+BLOCKING_RELAY = """
+import pathlib, time
+from orbital_rebalancer.protocol.satellite.tile_relay import TileRelay
+
+receive_chunk = TileRelay.receive_chunk
+
+def block_relay(self, chunk):
+    if self.scope.satellite == 1:
+        pathlib.Path(__file__).with_name(f"blocked-{chunk.tag.epoch}").touch()
+        time.sleep(600)
+    return receive_chunk(self, chunk)
+
+TileRelay.receive_chunk = block_relay
 """
 TILE_COUNT = 10_000
 """Of 3 KiB each, which also exceeds the kernel's socket buffers."""
@@ -111,3 +127,20 @@ def test_sender_does_not_wait_for_a_failed_satellite_of_another_host(
     summary, *_ = (launcher.wait() for launcher in launchers)
     assert (summary["moved_tile_count"], summary["unscheduled_fault_count"]) == (2 * TILE_COUNT, 0)
     assert get_outcome(summary) == get_outcome(expected)
+
+
+def test_majority_commits_while_the_host_of_a_relay_is_frozen(
+    start_job, etcd_settings, host_addresses, tmp_path
+):
+    (tmp_path / "sitecustomize.py").write_text(SMALL_QUEUES + BLOCKING_RELAY)
+    options = build_options(etcd_settings | {"cluster.failure_timeout_s": 10})
+    options += "--hosts", host_addresses, "--run-name", tmp_path.name
+    launchers = [
+        start_job("launch", f"host-{i}", "--index", i, *options) for i in range(HOST_COUNT)
+    ]
+    wait_until(lambda: launchers[0].read_progress() and any(tmp_path.glob("blocked-*")))
+    with suspend_processes(launchers[1].list_processes()):
+        epoch = max(int(path.name.partition("-")[2]) for path in tmp_path.glob("blocked-*"))
+        launchers[0].process.communicate(timeout=TIMEOUT_S)
+    assert launchers[0].process.returncode == 4, launchers[0].read_stderr()
+    assert len(read_epochs(launchers[0].directory)) > epoch

@@ -133,6 +133,7 @@ class HostWarnings(msgspec.Struct, frozen=True, tag=True):
     """Leader to launcher, when Progress.warnings changes."""
 
     warnings: list[str]
+    left_out_hosts: frozenset[int] = frozenset()
 
 
 class Subscribe(msgspec.Struct, frozen=True, tag=True):

@@ -71,6 +71,7 @@ class HostLinks:
         self._tag: Tag | None = None
         """Of the present attempt. None while this coordinator does not lead."""
         self._excluded: set[int] = set()
+        self._announced: frozenset[int] = frozenset()
         self.warnings: list[str] = []
         self.faults = FaultSet()
         """All that a launcher has reported."""
@@ -230,10 +231,11 @@ class HostLinks:
         warnings = [f"{action}: {self._describe_problem(host)}" for host in sorted(health.problems)]
         for index in sorted(health.slow_hosts):
             warnings.append(f"{self._host.get_host_name(index)} {HostProblem.STRAGGLER}")
-        if warnings != self.warnings:
-            self.warnings = warnings
+        message = HostWarnings(warnings, frozenset(self._excluded))
+        if (warnings, message.left_out_hosts) != (self.warnings, self._announced):
+            self.warnings, self._announced = warnings, message.left_out_hosts
             for index in self.get_statuses():
-                self.links[index].connection.send_frame(encode(HostWarnings(warnings)))
+                self.links[index].connection.send_frame(encode(message))
 
     def _connect_host(self, index: int) -> HostLink:
         def handle_frame(connection: Connection, frame: bytearray) -> None:

@@ -376,6 +376,8 @@ class Launcher:
                 self._stalled_s = 0.0
         elif isinstance(message, HostWarnings):
             self._warnings = message.warnings
+            for index in message.left_out_hosts:
+                self._host.counters.left_out_hosts[index] = 1
             self._report_progress()
         elif isinstance(message, ReadTensorChunk | FetchTensors):
             self._tensors.handle_request(connection, message)
@@ -402,6 +404,7 @@ class Launcher:
         counters.leader_endpoint[0] = self._host.topology.satellite_count + begin.coordinator_slot
         for index in range(self._host.topology.host_count):
             set_parity(counters.exclusions, index, index in begin.excluded_hosts)
+            counters.left_out_hosts[index] = 0
         own_index = self._host.topology.host_index
         if self._heartbeats.has_peer_returned:
             # An isolated host never learns that it was left out, but its connections are as stale.

@@ -23,6 +23,8 @@ class SharedCounters:
         """Per satellite. SatelliteProgress writes it."""
         self.exclusions = allocate_counters(host_count)
         """Per host. Odd while the leader leaves the host out. A change ends older connections."""
+        self.left_out_hosts = allocate_counters(host_count)
+        """Per host, 1 once the leader has left it out during the present attempt."""
         self.launcher_ticks = allocate_counters(2)
         """All ticks of the launcher, and those in which one of its processes worked."""
         self.coordinator_tokens = allocate_counters(endpoint_count)

@@ -172,10 +172,13 @@ class SatelliteProcess(SatelliteNode):
         self._links.queue_frame(endpoint, frame)
 
     def _is_down(self, endpoint: int) -> bool:
-        """Whether a scheduled fault has stopped or killed endpoint until a later mission time."""
-        is_satellite = endpoint < self._host.topology.satellite_count
-        may_be_down = is_satellite and self._host.job.has_faults
-        return may_be_down and endpoint in self._read_armed_faults().down
+        """Whether endpoint reads nothing until a later attempt, which this wait would hold up."""
+        host = self._host
+        if endpoint >= host.topology.satellite_count:
+            return host.counters.leader_endpoint[0] not in (0, endpoint)  # It has been replaced.
+        if host.counters.left_out_hosts[host.topology.find_host(endpoint)]:
+            return True
+        return host.job.has_faults and endpoint in self._read_armed_faults().down
 
     def send_notification(self, notification: Notification) -> None:
         self._history.flush()  # the notification may end the attempt, and then this process
