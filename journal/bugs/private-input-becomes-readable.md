@@ -21,3 +21,8 @@ listed file of at most 64 KiB once more.
 
 ## Test
 `tests/jobs/test_private_inputs.py`.
+
+## The fix was incomplete
+The independent test of the fix found that a new run linked the decoded images of an older cache, which still had mode 0444. A cached file
+that others can read is now written again before it is linked, which costs one write of it. A `chmod` would also have changed the older
+runs that link to it. The test is `test_readable_file_of_the_cache_is_not_linked`.

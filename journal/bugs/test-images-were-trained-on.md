@@ -28,3 +28,20 @@ normalized in another way are still not recognized, and a generator that a funct
 
 ## Test
 The last five tests of `tests/datasets/test_source_equivalence.py`.
+
+## Two regressions of that fix
+The independent test of the fix found both.
+
+**One added image hid the leak.** The ids of 8-bit images were all or nothing for a source. After one image with other values was added, no
+id matched those of the initial model, and a warm start was tested on its training images. Each image is now converted by itself. Its ids
+of both formats may then be equal, so a model file is compared with the ids that match more of its record, not with the first that match any.
+The tolerance also gave one id to all images with values below 0.01, so level 0 must now be exact. A float image of only zeros and ones is
+taken for the levels 0 and 255.
+
+A source is decoded once more if any image lies within 0 to 255 in another type, which now includes reflectances from 0 to 1.
+
+**`data.bands` refused distinct images.** The selected bands were compared after resizing to the tile size. With `data.tile_size = 4`, two
+different SeaLake images of EuroSAT were equal, and the automatic split skipped such images. They are now compared at the default tile
+size, like the ids. With `data.bands` and another tile size, that decodes the source once more.
+
+The tests are `test_id_of_an_image_does_not_depend_on_the_others` and the two that follow it.

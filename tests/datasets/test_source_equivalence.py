@@ -19,6 +19,7 @@ from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.images import crop_center_tiles
 from orbital_rebalancer.datasets.placement import place_tiles
 from orbital_rebalancer.jobs.snapshot.encoding import encode_dataset
+from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.training.models.export import ModelMetadata
 from orbital_rebalancer.training.models.initial_split import _require_disjoint_records
 
@@ -228,15 +229,58 @@ def test_model_of_format_8_is_still_compared_by_its_own_ids(build_function_scena
         require_disjoint_images(build_function_scenario(list_converted_items(rows, 1, 1)), dataset)
 
 
+@pytest.mark.parametrize("format_version", [8, FORMAT_VERSION])
+@pytest.mark.parametrize("scaled_counts", [(0, 1), (1, 0), (1, 1)])
+def test_id_of_an_image_does_not_depend_on_the_others(
+    build_function_scenario, rows, format_version, scaled_counts
+):
+    def build_mixed_scenario(shift, scaled_count):
+        items = list_converted_items(rows, 255, shift)
+        scaled = items[0] | {"image": items[0]["image"] * np.float32(0.9), "split": "train"}
+        return build_function_scenario(items + [scaled] * scaled_count)
+
+    with select_readers(format_version, is_first_start=True):
+        dataset = load_dataset(build_mixed_scenario(0, scaled_counts[0]))
+    require_disjoint_images(build_mixed_scenario(0, scaled_counts[1]), dataset)
+    with pytest.raises(InputError, match="trained on images that this run holds out"):
+        require_disjoint_images(build_mixed_scenario(1, scaled_counts[1]), dataset)
+
+
+def test_images_with_small_values_have_distinct_ids(build_function_scenario, rows):
+    dataset = load_dataset(build_function_scenario(items := list_converted_items(rows, 1e8, 0)))
+    assert len(set(np.frombuffer(dataset.image_ids, "<u8"))) == len(items)
+
+
+@pytest.mark.parametrize("has_splits", [False, True])
+def test_bands_keep_images_that_are_equal_only_at_the_tile_size(
+    build_function_scenario, has_splits
+):
+    rng, items = np.random.default_rng(0), []
+    for index, split in enumerate(("train", "validation", "test") * 8):
+        image = np.full((40, 40, 3), 100, np.uint8)
+        image[rng.integers(40), index] += 1
+        items.append(
+            {"image": image, "label": index % 2} | ({"split": split} if has_splits else {})
+        )
+    all_bands, selected = (
+        load_dataset(build_function_scenario(items, tile_size=4, **data))
+        for data in ({}, {"bands": [0, 1, 2]})
+    )
+    assert selected.test.labels.tolist() == all_bands.test.labels.tolist()
+
+
 def add_band(row):
     return row | {"image": np.dstack([row["image"], row["image"][..., 0]])}
 
 
-def test_rows_that_are_equal_in_the_selected_bands_share_a_split(build_function_scenario, rows):
+@pytest.mark.parametrize("tile_size", [4, 32])
+def test_rows_that_are_equal_in_the_selected_bands_share_a_split(
+    build_function_scenario, rows, tile_size
+):
     items = list_converted_items(rows, 1, 0)
     items.append(add_band(items[0]) | {"split": "test"})
     with pytest.raises(InputError, match="an image is in two splits"):
-        load_dataset(build_function_scenario(items, bands=[0, 1, 2]))
+        load_dataset(build_function_scenario(items, bands=[0, 1, 2], tile_size=tile_size))
 
 
 def test_no_held_out_image_equals_a_training_image_in_the_selected_bands(

@@ -29,3 +29,13 @@ def test_secret_of_the_cluster_is_never_stored(tmp_path, monkeypatch, name):
     process = run_command("run", *QUICK_OPTIONS, *options, exit_status=2)
     assert f"{name}, which is the cluster's secret" in process.stderr
     assert not list(tmp_path.glob("run/inputs/*"))
+
+
+def test_readable_file_of_the_cache_is_not_linked(tmp_path):
+    old_store, new_store = FileStore(tmp_path / "old"), FileStore(tmp_path / "new")
+    name = old_store.add_bytes(data := b"x" * 2**20, is_shared=True)
+    old_store.get_path(name).chmod(0o444)
+    assert old_store.get_path(name).stat().st_nlink == 2
+    new_store.add_bytes(data, is_shared=True)
+    statuses = [store.get_path(name).stat() for store in (old_store, new_store)]
+    assert [(s.st_mode & 0o777, s.st_nlink) for s in statuses] == [(0o444, 1), (0o400, 2)]

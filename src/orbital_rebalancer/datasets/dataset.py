@@ -75,8 +75,10 @@ from orbital_rebalancer.datasets.splits import (
     build_split_ids,
     hash_as_8_bit,
     hash_images,
+    hash_selected_bands,
     hash_sources,
     keep_manifest_split,
+    may_have_8_bit_levels,
     number_runs,
     remove_trained_images,
     require_one_split,
@@ -92,7 +94,7 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 20
+FORMAT_VERSION = 21
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _BYTES_PER_IMAGE = 2000  # of Python objects, while building
@@ -338,10 +340,11 @@ def _split_source(
     hashes = ids
     if data.has_custom_tiles:
         hashes = np.array(hash_images(source.images, IMAGE_ID_SEED), "<u8")
+    band_hashes = np.array(source.band_hashes, "<u8") if source.band_hashes else hashes
     if data.bands and manifest is not None and manifest.splits is not None:
-        require_one_split(manifest, manifest.splits, hashes)
+        require_one_split(manifest, manifest.splits, band_hashes)
     elif data.bands:
-        split = remove_trained_images(split, hashes, labels, class_names)
+        split = remove_trained_images(split, band_hashes, labels, class_names)
     return sort_equal_ids(split, labels, ids, hashes), hashes.tobytes()
 
 
@@ -349,7 +352,7 @@ def _build_cache_entry(
     data: DataSettings, manifest: ImageManifest | None, initial_ranges: tuple[bytes, ...]
 ) -> list[bytes | memoryview]:
     source = _generate_source(data) if data.source == "synthetic" else _read_source(data, manifest)
-    images, labels, class_names, bands, notices, _, _, scaling, band_count, error, _ = source
+    images, labels, class_names, bands, notices, _, _, scaling, band_count, error, *_ = source
     split, pixel_hashes = _split_source(data, manifest, initial_ranges, source)
     source_ranges, unit = None, {}
     if images.dtype != np.uint8:
@@ -372,7 +375,7 @@ def _build_cache_entry(
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     unit_error = error.encode(errors="replace").decode()
     ids, format_8_ids = build_split_ids(data, split, np.array(source.image_ids, "<u8")), None
-    if source.ids_as_8_bit:
+    if source.ids_as_8_bit not in (None, source.image_ids):
         ids, format_8_ids = build_split_ids(data, split, np.array(source.ids_as_8_bit, "<u8")), ids
     content = spec, split_labels, _compute_fingerprint(spec, pixels, split_labels)
     record = _CacheRecord(*content, notices, ids, format_8_ids, unit_error)
@@ -435,6 +438,8 @@ class _Source(NamedTuple):
     unit_error: str = ""
     ids_as_8_bit: list[int] | None = None
     """The result of hash_as_8_bit, which model files record in place of image_ids."""
+    band_hashes: list[int] | None = None
+    """The result of hash_selected_bands, if data.bands is set and images have another size."""
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -476,15 +481,18 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         for row, image in enumerate(images):
             if manifest and image.missing_share == 1:
                 manifest.reject_row(row, "every pixel of the image is no-data. Remove the row.")
-        hashes = image_ids = ids_as_8_bit = None
+        hashes = image_ids = ids_as_8_bit = band_hashes = None
         pairs = zip(listing.readers, images, strict=True)
         readers = [reader for reader, image in pairs if image.missing_share < 1]
         default_bands = choose_bands(listing.readers, []) if data.bands else bands
         if (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
             seeds = data.split_seed, IMAGE_ID_SEED
             hashes, image_ids = hash_sources(readers, default_bands, seeds)
-        if not is_format_8_reading() and any(image.pixels.dtype != np.uint8 for image in images):
-            ids_as_8_bit = hash_as_8_bit(readers, default_bands)
+        if not is_format_8_reading():
+            if any(may_have_8_bit_levels(image.pixels) for image in images):
+                ids_as_8_bit = hash_as_8_bit(readers, default_bands)
+            if data.bands and data.tile_size != SPLIT_TILE_SIZE:
+                band_hashes = hash_selected_bands(readers, data.bands)
     notices += _describe_images(images)
     labelled = zip(listing.labels, images, strict=True)
     label_names = [name for name, image in labelled if image.missing_share < 1]
@@ -519,6 +527,7 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         band_count,
         describe_mixed_units(values) or describe_class_units(values),
         ids_as_8_bit,
+        band_hashes,
     )
 
 

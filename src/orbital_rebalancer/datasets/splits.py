@@ -1,7 +1,6 @@
 """The split of source images: stratified 70/10/20, or as a manifest states it."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -119,27 +118,42 @@ def hash_sources(
     return [[hashes[has_rgb][index] for _, hashes in rows] for index in range(len(seeds))]
 
 
-def _convert_to_8_bit(reader: ImageReader, factor: int) -> SourceImage:
+def hash_selected_bands(readers: Sequence[ImageReader], bands: Sequence[int]) -> list[int]:
+    """Hash bands at the default tile size. At a smaller one, distinct smooth images are equal."""
+    size = get_image_size(SPLIT_TILE_SIZE)
+    return [
+        xxh3_64_intdigest(image.pixels.tobytes(), IMAGE_ID_SEED)
+        for first in range(0, len(readers), _BATCH_IMAGE_COUNT)
+        for image in load_images(readers[first : first + _BATCH_IMAGE_COUNT], size, bands)
+    ]
+
+
+def _convert_to_8_bit(reader: ImageReader) -> SourceImage:
+    """Return the 8-bit image from which this one was converted, or else the image itself.
+
+    Its samples are then the levels divided by 255, or the same levels in another type.
+    """
     image = reader.read_image()
     is_missing = np.isnan(image.pixels) | (False if image.is_missing is None else image.is_missing)
-    values = np.where(is_missing, 0, image.pixels).astype(np.float32) * factor
-    levels = np.rint(values).clip(0, 255)
-    if not (abs(values - levels) < _LEVEL_TOLERANCE).all():
-        raise ValueError("has other values than 8-bit levels")
-    return image._replace(pixels=levels.astype(np.uint8), is_missing=is_missing)
+    samples = np.where(is_missing, 0, image.pixels).astype(np.float32)
+    for factor in (255, 1) if image.pixels.dtype.kind == "f" else (1,):
+        levels = np.rint(values := samples * factor).clip(0, 255)
+        # Level 0 must be exact, or all images with small values would get one id.
+        if (abs(values - levels) <= _LEVEL_TOLERANCE * (levels > 0)).all():
+            return image._replace(pixels=levels.astype(np.uint8), is_missing=is_missing)
+    return image
 
 
-def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> list[int] | None:
-    """Return the ids of the 8-bit images from which all of readers were converted, if they were.
+def may_have_8_bit_levels(resized_pixels: Pixels) -> bool:
+    """Whether _convert_to_8_bit may change the source of resized_pixels."""
+    is_in_range = resized_pixels.min() >= 0 and resized_pixels.max() < 256
+    return bool(resized_pixels.dtype != np.uint8 and is_in_range)
 
-    Their samples are then the same levels in another type, or those levels divided by 255.
-    """
-    for factor in 1, 255:
-        converted = [r._replace(read_image=partial(_convert_to_8_bit, r, factor)) for r in readers]
-        with suppress(InputError):
-            hash_sources(converted[:1], bands, [IMAGE_ID_SEED])  # Most other sources fail here.
-            return hash_sources(converted, bands, [IMAGE_ID_SEED])[0]
-    return None
+
+def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> list[int]:
+    """Return the ids of readers. Each image that was converted from 8 bits has its original's."""
+    converted = [r._replace(read_image=partial(_convert_to_8_bit, r)) for r in readers]
+    return hash_sources(converted, bands, [IMAGE_ID_SEED])[0]
 
 
 def require_one_split(manifest: ImageManifest, splits: IntArray, ids: NDArray[np.uint64]) -> None:

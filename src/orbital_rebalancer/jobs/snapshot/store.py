@@ -20,6 +20,7 @@ FILE_NAME_PATTERN = re.compile(r"[0-9a-f]{32}")
 MIN_CACHED_BYTES = 2**20
 COPY_BUFFER_BYTES = 2**22
 _CACHE_FILE = "input"
+_SHARED_MODE_BITS = 0o077
 
 
 def hash_content(path: str | Path | int) -> str:
@@ -120,7 +121,9 @@ class FileStore:
         with lock_entry(xxh3_128_hexdigest(f"input {name}".encode())) as entry:
             if entry.stat().st_dev != self.directory.stat().st_dev:
                 raise ResourceError(f"{entry} is on another file system than {self.directory}")
-            if not has_content(cached_path := entry / _CACHE_FILE, name):
+            cached_path = entry / _CACHE_FILE
+            # A readable file is replaced, since chmod would also change the runs that link to it.
+            if not has_content(cached_path, name) or cached_path.stat().st_mode & _SHARED_MODE_BITS:
                 reserve_space(entry, memoryview(data).nbytes)
                 publish_file(cached_path, [data], PRIVATE_MODE)
             with replace_file(self.get_path(name)) as temporary_path:

@@ -68,12 +68,25 @@ def _match_training_ids(record: SplitRecord, image_ids: bytes) -> BoolArray:
 
 
 def _select_ids(record: SplitRecord, dataset: Dataset) -> Dataset:
-    """Return dataset with the ids of format 8, if record has those."""
-    if not (ids := dataset.format_8_ids) or not _match_training_ids(record, ids.image_ids).any():
+    """Return dataset with the ids of format 8, if record agrees better with those.
+
+    An image that was not converted from 8 bits has the same id in both formats.
+    """
+    if not (ids := dataset.format_8_ids):
         return dataset
-    return dataclasses.replace(
+
+    def count_matches(candidate: Dataset) -> tuple[int, int, bool]:
+        own_record = candidate.split_records[0]
+        return (
+            int(_match_training_ids(record, candidate.image_ids).sum()),
+            sum(map(str.__eq__, own_record.id_set_hashes, record.id_set_hashes)),
+            own_record.training_ids == record.training_ids,
+        )
+
+    format_8_dataset = dataclasses.replace(
         dataset, image_ids=ids.image_ids, held_out_ids=ids.held_out_ids, split_records=(ids.record,)
     )
+    return max(dataset, format_8_dataset, key=count_matches)
 
 
 def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
