@@ -23,3 +23,9 @@ of format 8 lacks them, and continues with its captures at time 0. The leader no
 ## Test
 `tests/protocol/satellite/test_onboard_tiles.py`. In addition, 107 capture seeds of the simulator passed with the first 30% of each
 satellite's images on board.
+
+## The checker trusted the new field
+The independent test of the fix read that `check` never compared `Genesis.initial_ranges` with the schedule. It passed a job that started
+with a tile before its capture, and one that captured a satellite's on-board tiles. `checker/tiles/initial_tiles.py` now derives the initial
+tiles from the capture times, and compares the ranges and both arrays of counts with them. Both cases are seeded bugs in the test file.
+A schedule without `onboard_counts` must have no initial tiles. Its times of 0 are accepted as captures, as format 8 stored them.

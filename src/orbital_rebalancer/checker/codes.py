@@ -25,7 +25,8 @@ CODE_MEANINGS = {
         ),
         "deleted-last-copy": "Without an archive, a satellite deleted its copy of a missing tile.",
         "tile-captured-twice": "Two commits give a first owner to the same tile.",
-        "capture-unscheduled": "A commit has a tile that the satellite had not captured by then.",
+        "capture-unscheduled": "A commit has a tile that the satellite had not captured by then, "
+        "or the initial tiles are not those on board at the start.",
         "capture-dropped": (
             "A report omits a capture that was stored, or that no full store or fault explains."
         ),

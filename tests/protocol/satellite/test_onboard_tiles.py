@@ -7,6 +7,7 @@ from support.orbit_jobs import build_fault, get_violation_codes
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets import placement
+from orbital_rebalancer.records.captures import CaptureSchedule
 
 ONBOARD_COUNT, SATELLITE_COUNT = 10, 6
 
@@ -53,3 +54,33 @@ def test_onboard_tiles_of_a_wiped_disk_are_restored_or_lost(build_onboard_job, h
         TILE_COUNT - lost_count,
         lost_count,
     ]
+
+
+def count_a_capture_as_onboard(monkeypatch):
+    def build_schedule(label_counts, times_s, onboard_counts=None):
+        if onboard_counts is None:
+            return CaptureSchedule(label_counts, times_s)
+        times_s[np.flatnonzero(times_s == 0)[-1]] = 1e-3
+        return CaptureSchedule(label_counts, times_s, onboard_counts)
+
+    monkeypatch.setattr(placement, "CaptureSchedule", build_schedule)
+
+
+def omit_onboard_tiles(monkeypatch):
+    def build_schedule(label_counts, times_s, onboard_counts=None):
+        if onboard_counts is None:
+            return CaptureSchedule(label_counts, times_s)
+        onboard_counts[2] = 0
+        return CaptureSchedule(label_counts, times_s, onboard_counts)
+
+    monkeypatch.setattr(placement, "CaptureSchedule", build_schedule)
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("seed_bug", [count_a_capture_as_onboard, omit_onboard_tiles])
+def test_checker_finds_initial_tiles_that_differ_from_the_schedule(
+    build_onboard_job, monkeypatch, seed_bug
+):
+    seed_bug(monkeypatch)
+    cluster = run_cluster(build_onboard_job(policy="none"), [])
+    assert set(get_violation_codes(cluster)) == {"capture-unscheduled"}

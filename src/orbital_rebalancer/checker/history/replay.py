@@ -45,6 +45,7 @@ from orbital_rebalancer.checker.summary.values import select_results
 from orbital_rebalancer.checker.tiles.captures import CaptureCheck
 from orbital_rebalancer.checker.tiles.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.tiles.custody import Custody, CustodyContext
+from orbital_rebalancer.checker.tiles.initial_tiles import check_initial_tiles
 from orbital_rebalancer.checker.tiles.inventory import Inventory
 from orbital_rebalancer.checker.tiles.tile_set import count_tiles
 from orbital_rebalancer.checker.tiles.transfers import DELIVERY, check_handoffs
@@ -75,6 +76,8 @@ class Replay:
         self._findings = findings
         record = world.captures
         self._captures = CaptureCheck(record, log, history, ownership.tree) if record else None
+        if record:
+            check_initial_tiles(log.genesis, record.schedule, findings)
         _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
         self._spool, self._max_worker_count = spool, max_worker_count
         self._rates = rates = RecordedRates(log, history)
