@@ -11,6 +11,7 @@ from support.power_loss import run_until_power_loss
 from orbital_rebalancer.base.engines import ENGINES
 
 STATEFUL = {"training.algorithm": "scaffold", "training.horizon_s": 200}
+STATEFUL |= {"cluster.failure_timeout_s": 30}  # The emulation makes all syncs wait for one lock.
 CASES = {
     "moves": (STATEFUL, []),
     "faults": (STATEFUL, ["10,wipe_disk,sat0,", "40,stale_disk,sat2,30", "50,crash,sat4,40"]),

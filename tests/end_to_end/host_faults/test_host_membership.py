@@ -7,6 +7,7 @@ import signal
 import pytest
 from support.commands import wait_until
 from support.etcd import SECRET
+from support.host_jobs import wait_for_stage
 from support.launchers import HOST_COUNT, SCENARIO, build_options, find_free_hosts, get_outcome
 from support.user_projects import ALGORITHM
 
@@ -85,7 +86,7 @@ def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement
         return start_launcher(directory, "resume", directory, environment=environment)
 
     leader = resume_host(launchers[0].directory)
-    wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
+    wait_for_stage(leader, "Waiting for 3 hosts")
     others = [resume_host(launchers[1].directory), start_host(2, settings)]
     assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
     wait_until(lambda: leader.process.poll() is not None)
@@ -97,7 +98,7 @@ def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement
 
 
 def test_resume_verifies_the_tiles_of_a_host_that_missed_the_horizon(start_host, resume_host):
-    settings = {"cluster.failure_timeout_s": 2, "training.objective": "accuracy"}
+    settings = {"cluster.failure_timeout_s": 8, "training.objective": "accuracy"}
     settings["training.horizon_s"] = 300
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].wait_for_middle_epoch()
