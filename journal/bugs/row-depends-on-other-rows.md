@@ -31,6 +31,9 @@ segments that may come near an image. The slots are spread over worker processes
 Placing 5,000 rows on four busy cores took 3.0 s instead of 4.0 s with 16 satellites and a year of captures, and 26 s instead of 48 s with
 400 satellites and a day of them (one run each). The time now grows with the number of occupied slots, which was at most 300.
 
+The independent test of the fix reported 25 s instead of 2 s for `validate` of 2,700 rows with distinct negative times and 600 satellites.
+Those rows had shared the one search at time 0, which was the bug. Each search computes 36 points of every track, and was not made faster.
+
 At most 390 knots instead of 49 in `profile.json`. In a fleet whose periods differ, a few images go to another satellite than before.
 With six OneWeb satellites and 100 images, two tile counts changed by one. A stored run keeps its placement and plan.
 

@@ -35,3 +35,8 @@ run keeps its images, and `is_format_8_reading` reproduces them if its files mus
 ## Test
 `tests/datasets/test_source_equivalence.py`. Its property test generates directories, and compares all that a run stores of the data set
 through three manifests and two functions in different orders.
+
+## A regression of that fix
+The independent test of the fix noticed that a model of format 8 with the classes `0.0` and `1.0` had no outputs for the same source, whose
+classes are now `0` and `1`. The training ranges in its file, which are found by the class's name, no longer applied either. Both now accept
+the name with decimals, at no measurable cost. The tests have `with_decimals` in their names.

@@ -269,6 +269,20 @@ def test_bands_keep_images_that_are_equal_only_at_the_tile_size(
     assert selected.test.labels.tolist() == all_bands.test.labels.tolist()
 
 
+def test_training_ranges_of_a_label_with_decimals_still_apply(build_function_scenario, rows):
+    items = [row | {"label": float(index // 32)} for index, row in enumerate(rows)]
+    with select_readers(8, is_first_start=True):
+        initial = load_dataset(build_function_scenario(items[::2]))
+    assert initial.spec.class_names == ("0.0", "1.0", "2.0")
+    ranges = (initial.split_records[0].training_ranges,)
+    training_ids = np.frombuffer(initial.split_records[0].training_ids, "<u8")
+    overlaps = [
+        np.isin(training_ids, np.frombuffer(dataset.held_out_ids, "<u8")).any()
+        for dataset in (load_dataset(build_function_scenario(items), r) for r in ((), ranges))
+    ]
+    assert overlaps == [True, False]
+
+
 def add_band(row):
     return row | {"image": np.dstack([row["image"], row["image"][..., 0]])}
 

@@ -16,6 +16,20 @@ def remove_zero_decimals(name: str) -> str:
     return match[1] if match else name
 
 
+def match_stored_names(stored_names: Sequence[str], class_names: Sequence[str]) -> tuple[str, ...]:
+    """Return stored_names, a model file's classes, with "1" for "1.0" if class_names has that.
+
+    Format 8 kept the decimals. A name that the file has in both spellings is unchanged.
+    """
+    absent_names = () if is_format_8_reading() else set(class_names) - set(stored_names)
+    return tuple(
+        integer
+        if name not in class_names and (integer := remove_zero_decimals(name)) in absent_names
+        else name
+        for name in stored_names
+    )
+
+
 def unify_spellings(cells: Sequence[str]) -> list[str]:
     """Replace names that differ only in case and spaces with the most common of them.
 

@@ -11,8 +11,10 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_format_8_reading
 from orbital_rebalancer.datasets.image_manifest import SPLIT_NAMES, ImageManifest
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
+from orbital_rebalancer.datasets.labels import remove_zero_decimals
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels, SourceImage
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings
@@ -227,8 +229,7 @@ def split_images(
             small_names.append(name)
         else:
             is_test[members[-test_count:]] = True
-        name_hash = xxh3_64_intdigest(name.encode(errors="replace"))
-        trained = members[_match_ranges(group_hashes[members], name_hash, initial_ranges)]
+        trained = members[_match_ranges(group_hashes[members], name, initial_ranges)]
         moved_count += int((is_validation[trained] | is_test[trained]).sum())
         is_validation[trained] = is_test[trained] = False
         if not (is_validation[members].any() and is_test[members].any()):
@@ -238,7 +239,7 @@ def split_images(
                 "data.source, such as those that the model's run held out."
             )
         training_hashes = group_hashes[members[~(is_validation[members] | is_test[members])]]
-        ranges.append((name_hash, training_hashes[0], training_hashes[-1]))
+        ranges.append((_hash_name(name), training_hashes[0], training_hashes[-1]))
     notices = []
     if moved_count:
         notices.append(
@@ -300,11 +301,17 @@ def number_runs(labels: IntArray, hashes: NDArray[np.uint64]) -> IntArray:
     return np.append(0, (np.diff(labels) != 0) | (np.diff(hashes) != 0)).cumsum()
 
 
-def _match_ranges(hashes: NDArray[np.uint64], name_hash: int, ranges: Sequence[bytes]) -> BoolArray:
-    """Return which hashes lie in a range of the class with name_hash."""
+def _hash_name(name: str) -> int:
+    return xxh3_64_intdigest(name.encode(errors="replace"))
+
+
+def _match_ranges(hashes: NDArray[np.uint64], name: str, ranges: Sequence[bytes]) -> BoolArray:
+    """Return which hashes lie in a range of the class name. Format 8 may have "1.0" for "1"."""
+    has_alias = remove_zero_decimals(alias := f"{name}.0") == name and not is_format_8_reading()
+    name_hashes = np.array([_hash_name(name), _hash_name(alias if has_alias else name)], np.uint64)
     is_inside = np.zeros(len(hashes), bool)
     for content in ranges:
         rows = np.frombuffer(content, _RANGE_DTYPE, len(content) // _RANGE_DTYPE.itemsize)
-        for row in rows[rows["class_name_hash"] == name_hash]:
+        for row in rows[np.isin(rows["class_name_hash"], name_hashes)]:
             is_inside |= (row["min_hash"] <= hashes) & (hashes <= row["max_hash"])
     return is_inside

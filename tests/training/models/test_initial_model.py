@@ -42,6 +42,15 @@ def test_classifier_rows_follow_the_class_names(stored, tmp_path):
     assert np.array_equal(weight[1], export_initial_tensors(spec=spec)["output.weight"][1])
 
 
+def test_whole_number_matches_its_name_with_decimals(stored, tmp_path):
+    stored_spec = msgspec.structs.replace(SPEC, class_names=("0.0", "10.0", "2.0"))
+    save_model(path := tmp_path / "model.safetensors", stored, "patch_cnn", stored_spec)
+    spec = msgspec.structs.replace(SPEC, class_names=("0", "2", "10"))
+    weight = export_initial_tensors(path, spec)["output.weight"]
+    assert np.array_equal(weight, stored["output.weight"][[0, 2, 1]])
+    assert list_warm_start_notices(path, spec) == []
+
+
 def test_a_foreign_classifier_of_another_size_is_initialized_anew(stored, tmp_path):
     classifier = {"output.weight": np.ones((1000, 64)), "output.bias": np.ones(1000)}
     safetensors.numpy.save_file(stored | classifier, tmp_path / "foreign.safetensors")

@@ -10,6 +10,7 @@ from safetensors import SafetensorError
 
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.labels import match_stored_names
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.models.export import read_metadata
 from orbital_rebalancer.training.models.model import ClassTensor, Model, Tensors
@@ -33,7 +34,9 @@ def load_initial_model(
     expected = model.export_tensors()
     try:
         tensors, metadata = _read_tensors(model, path), read_metadata(path)
-        stored_names = metadata.spec.class_names if metadata else None
+        stored_names = (
+            match_stored_names(metadata.spec.class_names, class_names) if metadata else None
+        )
         is_reordered = stored_names is not None and tuple(stored_names) != tuple(class_names)
         class_tensors, is_complete = _find_class_tensors(model)
         if is_reordered and not is_complete:
@@ -148,7 +151,8 @@ def list_warm_start_notices(path: Path, spec: TileSpec) -> list[str]:
     if (metadata := read_metadata(path)) is None:
         return []
     stored, reasons = metadata.spec, []
-    if new_names := [name for name in spec.class_names if name not in stored.class_names]:
+    stored_names = match_stored_names(stored.class_names, spec.class_names)
+    if new_names := [name for name in spec.class_names if name not in stored_names]:
         reasons.append(f"has no outputs for the classes {', '.join(new_names)}")
     if stored.tile_size != spec.tile_size:
         reasons.append(f"was trained with data.tile_size = {stored.tile_size}")
