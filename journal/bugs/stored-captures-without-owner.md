@@ -48,3 +48,22 @@ A plan can ask for a lost capture in the one epoch between the two reports.
 
 ## Test
 `test_a_capture_that_a_fault_destroys_before_its_report_is_lost` and the three tests after it in `tests/protocol/satellite/test_capture.py`.
+
+## Failures of this fix
+The independent test of the inputs found two cases, and its review found that the checker had become looser.
+
+| Case | Cause | Before | After |
+|---|---|---|---|
+| `cameras/` cannot be written | The error was swallowed, and the account never counted the captures. | 1,600 unreported captures, no round and no message | The outcomes stay in memory, and the first error is printed and recorded. |
+| A segment and `cameras/N` are lost, or the run began in format 8 | An absent log counted as empty, although the account had counted the captures. | 249 tiles and 51 skips | 300 tiles and no skip |
+
+A capture that the account counts, but that is in neither the log nor a report, is now handled again, as after the loss of the whole journal. Counting it as lost was rejected:
+without the log it may have been skipped, and the archive would restore an image that was never stored. The price is that such a capture is not counted as lost, and that one that was really
+skipped is stored late if the store has room by then. A log that is out of date after a failed write is repaired in the same way. Each plan looks up its unreported captures in the log, which needs no sync.
+
+| Rule of the checker | The first fix | Now |
+|---|---|---|
+| After a gap, a capture has no receipt, or is reported lost without damage | Passed, for every later capture | A violation. It is unverified only if the capture was due by the end of the gap, and no later event stores it before its report. |
+| An unexplained skip beside an unexplained miss, after a gap | Unverified | A violation |
+
+The tests are `test_a_destroyed_capture_is_not_skipped_without_the_capture_log`, the test after it, and `tests/checker/history/test_capture_gaps.py`.

@@ -127,7 +127,7 @@ def test_stored_capture_must_have_an_owner_or_be_unreported(
     audit = build_audit(tmp_path, [], owners=[0, losses.NO_OWNER], captures=(report,))
     audit.captures = SimpleNamespace(schedule=CaptureSchedule(None, np.array([0.1, 0.2])))
     audit.first_owners, audit.was_stored = np.zeros(2, int), np.zeros(2, bool)
-    capture_log = CaptureLogFile(tmp_path / "cameras" / "0")
+    capture_log = CaptureLogFile(tmp_path / "cameras" / "0", pytest.fail)
     capture_log.write_outcomes(capture_log.outcomes._replace(stored=[(0, 2)]))
     codes = list_violation_codes(losses, audit, {}, unreported_capture_count=unreported_count)
     assert codes == ([] if is_valid else ["P1 stored capture is stated"])

@@ -69,9 +69,9 @@ def test_store_explains_no_capture_that_is_skipped_at_another_time(
     monkeypatch, capacity, faults, number
 ):
     @wrap_function(monkeypatch, Camera, "store_tiles")
-    def store_tiles(original, self, first_number, epoch, time_s, capacity):
+    def store_tiles(original, self, unlogged_ids, first_number, epoch, time_s, capacity):
         is_due = self._satellite == 2 and first_number <= number < self.count_due_captures(time_s)
-        return original(self, first_number + is_due, epoch, time_s, capacity)
+        return original(self, unlogged_ids[:0], first_number + is_due, epoch, time_s, capacity)
 
     job = capture_jobs.build_job(policy="none", capacity=capacity)
     assert get_violation_codes(capture_jobs.run_cluster(job, faults)) == {"capture-dropped"}

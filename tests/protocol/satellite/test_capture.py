@@ -186,17 +186,43 @@ def test_a_capture_that_a_full_store_skipped_before_a_wipe_is_not_missed(monkeyp
 @pytest.mark.simulated
 @pytest.mark.parametrize("kind", ["wipe_disk", "corrupt_disk"])
 def test_the_checker_reports_a_stored_capture_that_is_missed_or_skipped(monkeypatch, kind):
-    monkeypatch.setattr(CaptureLog, "write_outcomes", lambda *_: True)
+    monkeypatch.setattr(CaptureLog, "write_outcomes", lambda *_: None)
+    monkeypatch.setattr(Camera, "list_unlogged_ids", lambda *_: np.zeros(0, np.int64))
     cluster = run_with_unreported_captures(monkeypatch, build_job(policy="none"), kind)
     assert get_violation_codes(cluster) == {"capture-dropped"}
 
 
+@pytest.mark.simulated
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_a_destroyed_capture_is_not_skipped_without_the_capture_log(monkeypatch, has_archive):
+    monkeypatch.setattr(CaptureLog, "write_outcomes", lambda *_: None)
+    job = build_job(policy="none", has_archive=has_archive)
+    cluster = run_with_unreported_captures(monkeypatch, job, "corrupt_disk")
+    assert not get_violation_codes(cluster)
+    committed = cluster.leader.committed
+    assert committed.captures.skipped_count == 0
+    assert committed.ownership.counts[0, 2].sum() == TILE_COUNT
+
+
+def test_an_unwritable_capture_log_keeps_its_outcomes_and_reports_one_error(tmp_path):
+    (directory := tmp_path / "cameras").touch()
+    errors = []
+    log = CaptureLogFile(directory / "0", errors.append)
+    for stop in (5, 6):
+        log.write_outcomes(outcomes := CaptureOutcomes([(3, stop)], []))
+        assert log.outcomes == outcomes
+    assert [error.filename for error in errors] == [str(directory)]
+    directory.unlink()
+    log.write_outcomes(outcomes := CaptureOutcomes([(3, 7)], []))
+    assert CaptureLogFile(directory / "0", pytest.fail).outcomes == outcomes
+
+
 def test_the_capture_log_survives_a_restart_and_ignores_a_corrupt_file(tmp_path):
     path, outcomes = tmp_path / "cameras" / "0", CaptureOutcomes([(3, 7)], [(7, 9)])
-    assert CaptureLogFile(path).write_outcomes(outcomes)
-    assert CaptureLogFile(path).outcomes == outcomes
+    CaptureLogFile(path, pytest.fail).write_outcomes(outcomes)
+    assert CaptureLogFile(path, pytest.fail).outcomes == outcomes
     path.write_bytes(path.read_bytes()[:-1] + b"\x0a")
-    assert CaptureLogFile(path).outcomes == CaptureOutcomes([], [])
+    assert CaptureLogFile(path, pytest.fail).outcomes == CaptureOutcomes([], [])
 
 
 def test_a_report_with_too_many_ranges_covers_only_the_first_captures():
@@ -223,8 +249,8 @@ def capture_again(patch):
 
 def skip_with_free_storage(patch):
     @wrap_function(patch, Camera, "store_tiles")
-    def store_tiles(original, self, first_number, *arguments):
-        return original(self, first_number + 1, *arguments)
+    def store_tiles(original, self, unlogged_ids, first_number, *arguments):
+        return original(self, unlogged_ids[:0], first_number + 1, *arguments)
 
 
 def evict_unreported_captures(patch):

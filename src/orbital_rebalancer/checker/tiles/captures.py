@@ -156,6 +156,15 @@ class CaptureCheck:
         times_s = self._record.schedule.times_s
         return [(first, stop) for first, stop in ranges if (times_s[first:stop] > time_s).any()]
 
+    def find_hidden_tiles(self, satellite: int, ranges: Ranges, epoch: int) -> Ranges:
+        """Return the captures in ranges that were due by the end of satellite's gap at epoch."""
+        last_epoch = len(self._reached_times_s) - 1
+        while epoch < last_epoch and self._history.has_gap(satellite, epoch + 1):
+            epoch += 1
+        tile_ids, end_s = self._sort_tiles(satellite), self._reached_times_s[min(epoch, last_epoch)]
+        due_ids = tile_ids[self._record.schedule.times_s[tile_ids] <= end_s]
+        return TileSet((key, key + 1) for key in sorted(due_ids.tolist())).find_present(ranges)
+
     def find_unreported_tiles(self, satellite: int, ranges: Ranges, epoch: int) -> Ranges:
         """Return the satellite's captures in ranges that no fork has committed before epoch."""
         tiles = TileSet(TileSet(self._list_scheduled_tiles(satellite)).find_present(ranges))
@@ -254,6 +263,7 @@ class CaptureCheck:
                     is_in_gap &= not was_stored.any()
                     # Only the tiles that the archive will restore take a stored capture's room.
                     may_skip &= ~was_stored | self._log.genesis.has_archive
+                is_in_gap &= bool(skipped_count <= may_skip.sum())  # It explains no skip.
                 is_explained &= missed_count <= may_miss.sum() and skipped_count <= may_skip.sum()
                 is_explained &= bool((may_miss | may_skip).all())
             if is_repeated or find_repeated(tiles) or stop_number <= first_number:

@@ -83,6 +83,8 @@ class Custody:
         self._missing = TileSet()
         """Required tiles whose absence is explained or already reported."""
         self._ever_missing = TileSet()
+        self._possibly_destroyed = TileSet()
+        """Captures whose storing or destruction a gap may hide. Their loss cannot be verified."""
         self._rolled_back = TileSet()
         """Copies from a damaged disk, whose recorded arrival epoch may be an old one."""
         self._possibly_rolled_back = TileSet()
@@ -131,6 +133,10 @@ class Custody:
                 if absent := evidence.find_absent(ranges):
                     message = self._format_message(epoch, phrase, absent)
                     is_in_gap = self._history.has_gap(self._satellite, epoch)
+                    hidden = self._possibly_destroyed
+                    if code == "missing-receipt":  # Only a first report needs no receipt.
+                        hidden = TileSet(hidden.find_present(change.captured))
+                    is_in_gap |= not hidden.find_absent(absent)
                     self._findings.add_missing_evidence(code, message, is_in_gap)
 
     def check_final_store(self, intact: Ranges, inventory: Recovered | None) -> None:
@@ -208,6 +214,10 @@ class Custody:
             self._held.add(event.ranges)
             if self._stored:
                 self._stored.add_tiles(event.ranges)
+            if self._captures and (hidden := self._possibly_destroyed.find_present(event.ranges)):
+                self._possibly_destroyed.remove(
+                    self._captures.find_unreported_tiles(self._satellite, hidden, event.epoch)
+                )
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
             self._possibly_rolled_back.remove(event.ranges)
@@ -370,10 +380,12 @@ class Custody:
                 later_tiles.add([*change.received, *change.returned])
         return not later_tiles.find_absent(lost)
 
-    def _list_later_captures(self, recorded: Ranges) -> Ranges:
-        """Return recorded and the captures of later commits, whose Stored events a gap may hide."""
+    def _list_later_captures(self, captures: CaptureCheck, recorded: Ranges) -> Ranges:
+        """Return recorded and the captures of later commits whose Stored events a gap may hide."""
         changes = (change for epoch, change in self._owned.changes if epoch >= self._epoch)
-        return TileSet(recorded + [row for item in changes for row in item.captured]).list_ranges()
+        later = TileSet(row for item in changes for row in item.captured).list_ranges()
+        hidden = captures.find_hidden_tiles(self._satellite, later, self._epoch)
+        return TileSet(recorded + hidden).list_ranges()
 
     def _apply_recovery(self, event: Recovered) -> None:
         previous, self._held = self._held.list_ranges(), TileSet(event.ranges)
@@ -389,11 +401,19 @@ class Custody:
             if is_damaged and not self._captures.has_capture_log:
                 self._skip_epochs.add(self._epoch)
             if self._follows_lost_file or (self._follows_gap and (is_damaged or self._has_faults)):
-                destroyed = self._held.find_absent(self._list_later_captures(previous))
+                destroyed = self._held.find_absent(
+                    self._list_later_captures(self._captures, previous)
+                )
             elif is_damaged:
                 destroyed = self._held.find_absent(previous)
             self._stored.add_recovery(destroyed, self._follows_lost_file)
             self._stored.destroyed.remove(event.ranges)
+            if is_damaged:
+                recorded = self._held.find_absent(previous)
+                self._ever_missing.add(self._stored.destroyed.find_present(recorded))
+            self._possibly_destroyed.add(
+                self._ever_missing.find_absent(self._stored.destroyed.find_present(destroyed))
+            )
             destroyed = self._stored.destroyed.list_ranges()
         self._note_full_store()
         if self._follows_gap and (self._is_damaged or has_evidence):
@@ -416,5 +436,5 @@ class Custody:
             is_in_gap |= self._follows_lost_file  # the whole directory is then an older copy
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)
         self._missing = TileSet(absent + destroyed)
-        self._ever_missing.add(absent + destroyed)
+        self._ever_missing.add(absent)
         self._is_damaged = self._follows_gap = self._follows_lost_file = False

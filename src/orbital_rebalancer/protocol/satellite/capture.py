@@ -45,10 +45,8 @@ class CaptureLog:
     def __init__(self) -> None:
         self.outcomes = CaptureOutcomes([], [])
 
-    def write_outcomes(self, outcomes: CaptureOutcomes) -> bool:
-        """Return whether outcomes are durable."""
+    def write_outcomes(self, outcomes: CaptureOutcomes) -> None:
         self.outcomes = outcomes
-        return True
 
 
 class Camera:
@@ -113,18 +111,30 @@ class Camera:
                 is_missed |= (start_s <= times_s) & (times_s < end_s)
         return is_missed
 
+    def list_unlogged_ids(self, first_number: int, stop_number: int, time_s: float) -> IntArray:
+        """Return the due captures in [first_number, stop_number) whose outcome is unknown.
+
+        Below the account's capture_count, that means that the log is lost or out of date.
+        """
+        numbers = slice(first_number, min(stop_number, self.count_due_captures(time_s)))
+        if not len(tile_ids := self._tile_ids[numbers]):
+            return tile_ids
+        logged = merge_ranges(self._log.outcomes.stored + self._log.outcomes.skipped)
+        return tile_ids[~contains_tiles(logged, tile_ids) & ~self._find_missed(numbers, time_s)]
+
     def store_tiles(
-        self, first_number: int, epoch: int, time_s: float, capacity: float
+        self, unlogged_ids: IntArray, first_number: int, epoch: int, time_s: float, capacity: float
     ) -> Effects[bool]:
-        """Store the captures from first_number up to time_s, and return whether the disk did.
+        """Store unlogged_ids and the due captures from first_number on. Return if the disk did.
 
         The earliest ones fill the store up to capacity tiles. A repetition stores nothing twice.
         """
         numbers = slice(first_number, self.count_due_captures(time_s))
         held = yield GetHeldRanges()
-        tile_ids = self._tile_ids[numbers]
-        is_decided = contains_tiles(merge_ranges(held + self._log.outcomes.skipped), tile_ids)
-        tile_ids = tile_ids[~self._find_missed(numbers, time_s) & ~is_decided]
+        tile_ids = self._tile_ids[numbers][~self._find_missed(numbers, time_s)]
+        tile_ids = np.concatenate((unlogged_ids, tile_ids))
+        decided = merge_ranges(held + self._log.outcomes.skipped)
+        tile_ids = tile_ids[~contains_tiles(decided, tile_ids)]
         free_count = int(max(min(capacity - count_tiles(held), len(tile_ids)), 0))
         if ranges := list_id_runs(np.sort(tile_ids[:free_count])):
             for first, stop in ranges:
@@ -135,15 +145,16 @@ class Camera:
             held = yield GetHeldRanges()
         is_stored = not subtract_ranges(ranges, held)
         skipped = list_id_runs(np.sort(tile_ids[free_count:])) if is_stored else []
-        return self._log_outcomes(held, skipped) and is_stored
+        self._log_outcomes(held, skipped)
+        return is_stored
 
-    def _log_outcomes(self, held: Ranges, skipped: Ranges) -> bool:
-        """Return whether the log has the captures in held as stored, and skipped."""
+    def _log_outcomes(self, held: Ranges, skipped: Ranges) -> None:
+        """Log the captures in held as stored, and add skipped."""
         known = self._log.outcomes
         stored = merge_ranges(known.stored + intersect_ranges(self.list_tiles(0), held))
         skipped = subtract_ranges(merge_ranges(known.skipped + skipped), stored)
-        outcomes = known._replace(stored=stored, skipped=skipped)
-        return outcomes == known or self._log.write_outcomes(outcomes)
+        if (outcomes := known._replace(stored=stored, skipped=skipped)) != known:
+            self._log.write_outcomes(outcomes)
 
     def count_destroyed_tiles(
         self, first_number: int, retry_number: int, held: Ranges, time_s: float

@@ -566,13 +566,16 @@ class SatelliteMachine:
         """Missing tiles keep their storage, since they may come back."""
         assert self._account is not None, "the plan is debited"
         first_number = max(self._account.capture_count, self._tiles.capture_count)
-        if first_number < (count := camera.count_due_captures(time_s)):
+        count = max(camera.count_due_captures(time_s), first_number)
+        unlogged_ids = camera.list_unlogged_ids(self._tiles.capture_count, first_number, time_s)
+        if first_number < count or len(unlogged_ids):
             tiles, held = self._tiles, (yield GetHeldRanges())
             capacity = self._config.max_tile_count - count_tiles(subtract_ranges(tiles.owned, held))
             capacity -= camera.count_destroyed_tiles(
                 tiles.capture_count, first_number, held, time_s
             )
-            if (yield from camera.store_tiles(first_number, self.tag.epoch, time_s, capacity)):
+            arguments = unlogged_ids, first_number, self.tag.epoch, time_s, capacity
+            if (yield from camera.store_tiles(*arguments)) and first_number < count:
                 yield from self._save_account(replace(self._account, capture_count=count), time_s)
 
     def _list_new_captures(self) -> Ranges:

@@ -1,6 +1,7 @@
 """A satellite's CaptureLog on the host's disk."""
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -13,18 +14,22 @@ DIGEST_BYTE_COUNT = 8
 
 
 class CaptureLogFile(CaptureLog):
-    """An absent or corrupt file counts as empty. The next write adds the captures in the store."""
+    """An absent or corrupt file counts as empty. See Camera.list_unlogged_ids.
 
-    def __init__(self, path: Path) -> None:
+    If a write fails, the outcomes stay in memory, and report_error gets the first such error.
+    """
+
+    def __init__(self, path: Path, report_error: Callable[[OSError], None]) -> None:
         super().__init__()
-        self._path = path
+        self._path, self._report_error, self._has_failed = path, report_error, False
         with contextlib.suppress(OSError):
             content = path.read_bytes()
             digest, payload = content[:DIGEST_BYTE_COUNT], content[DIGEST_BYTE_COUNT:]
             if digest == xxh3_64_digest(payload):
                 self.outcomes = msgspec.msgpack.decode(payload, type=CaptureOutcomes)
 
-    def write_outcomes(self, outcomes: CaptureOutcomes) -> bool:
+    def write_outcomes(self, outcomes: CaptureOutcomes) -> None:
+        super().write_outcomes(outcomes)
         payload, directory = msgspec.msgpack.encode(outcomes), self._path.parent
         try:
             is_new = not self._path.exists()
@@ -34,6 +39,7 @@ class CaptureLogFile(CaptureLog):
             sync_path(directory)
             if is_new:
                 sync_path(directory.parent)
-        except OSError:
-            return False
-        return super().write_outcomes(outcomes)
+        except OSError as error:
+            if not self._has_failed:
+                self._has_failed = True
+                self._report_error(error)

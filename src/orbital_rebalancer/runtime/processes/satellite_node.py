@@ -63,7 +63,9 @@ class SatelliteNode:
         # The copy would undo a scheduled fault that replaces the journal by an older one.
         self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
         read_faults = partial(read_camera_faults, host.directory, satellite)
-        capture_log = CaptureLogFile(host.directory.cameras / str(satellite))
+        log_path = host.directory.cameras / str(satellite)
+        log_name = str(log_path.relative_to(host.directory.root))
+        capture_log = CaptureLogFile(log_path, partial(self._record_disk_error, log_name, log_path))
         config = replace(
             job.build_satellite_config(satellite, read_contact, read_faults, capture_log),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
@@ -117,13 +119,14 @@ class SatelliteNode:
     def _report_disk_error(self, name: str, error: OSError) -> None:
         """Record and print only the first error, since a failing disk repeats it."""
         if not self._has_disk_error:
-            self._has_disk_error, host, satellite = True, self._host, self._satellite
-            self._history.write(FileDamaged(satellite, name, str(error.strerror)))
-            path = host.directory.get_satellite_directory(satellite) / name
-            message = (
-                f"{host.get_endpoint_name(satellite)} had a disk error: {path}: {error.strerror}"
-            )
-            print(message, file=sys.stderr, flush=True)
+            self._has_disk_error = True
+            path = self._host.directory.get_satellite_directory(self._satellite) / name
+            self._record_disk_error(name, path, error)
+
+    def _record_disk_error(self, name: str, path: Path, error: OSError) -> None:
+        self._history.write(FileDamaged(self._satellite, name, str(error.strerror)))
+        subject = self._host.get_endpoint_name(self._satellite)
+        print(f"{subject} had a disk error: {path}: {error.strerror}", file=sys.stderr, flush=True)
 
     def read_contacts(self, first_index: int) -> RecordArray:
         """The rows are mapped, since a satellite keeps few of a large fleet's 400,000."""
