@@ -39,3 +39,18 @@ A run of format 8 continues without the flag until its next decision.
 ## Test
 `tests/planning/test_ample_budget.py` compares the plans of generated jobs without a budget and with 100 times their need. Six of its eight seeds failed before.
 Its last test has the moves of FedBuff.
+
+## Failures of this fix
+The independent test of the inputs found that FedBuff's quarter applied to any budget. With 1.5 times its need, a job moved 335 tiles instead of 805, and reached 0.421 instead of 0.306.
+
+| Option | Verdict |
+|---|---|
+| Shrink only a move that exceeds the remaining budget | An unused budget never changes the job, but several moves that fit can leave the training nothing. |
+| Reserve the training's energy up to the horizon | A job with a target ends sooner, so an unused budget would still change it. |
+| **The first rule, and with a fixed duration also the forecast without a budget** | Chosen. The quarter applies if the move does not fit, or the forecast exceeds the budget. |
+
+The forecast runs once in each planning process, and only when a move would pass the quarter. It knows neither faults nor the labels of captures, so a budget within its error of the need can be misjudged.
+With a target, moves that fit come before the training. The FedBuff test now also has a budget of 1.1 times the need.
+
+The review also found two tests that the fix had loosened. The end of the forecast under half of the energy is again bounded, by 15,500 s ± 10% (it was 10,000 s ± 20%, before the rounds became frugal).
+The test of slow ground links again calls `select_first_decision`, with a budget that binds.

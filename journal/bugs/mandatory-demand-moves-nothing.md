@@ -30,3 +30,11 @@ A tile that costs more than a drained satellite has spare in one interval still 
 
 ## Test
 `tests/planning/test_mandatory_demand.py`
+
+## Failure of this fix
+The independent test of the inputs found that `training.energy_budget_wh` still cancelled the moves. With half of the job's need, a user's policy and `full` moved 0 tiles. They now move 320 and 1,252.
+The fix had raised only the batteries' allowances, and the plan was then scaled to what the training left of the budget.
+
+A user's demand may now spend the whole remaining budget. A built-in policy may move until the job has spent a tenth of the budget, and after that with a tenth of each interval's part of it.
+A tenth of the remainder in each solve was rejected, since repeated solves would drain the budget. The training loses what the moves spend.
+The test is `test_a_fixed_policy_moves_tiles_although_the_training_needs_the_whole_budget`.

@@ -174,8 +174,9 @@ def test_forecast_lasts_until_the_horizon_or_the_budget():
     )
     options += [f"--set=training.energy_budget_wh={plan['energy_wh'] / 2}"]
     limited = run_json_command("plan", *options, "--set=training.horizon_s=20000", exit_status=3)
-    # More frugal rounds make the budget last for over half of the horizon.
-    assert 10000 < limited["forecast_end_s"] < 20000
+    # Half of the energy would last for 10,000 s, but 8 trainers instead of 16 need 35% less power.
+    assert limited["trainers_per_round"] < plan["trainers_per_round"]
+    assert limited["forecast_end_s"] == pytest.approx(15500, rel=0.1)
     assert limited["energy_wh"] == pytest.approx(plan["energy_wh"] / 2, rel=0.01)
 
 

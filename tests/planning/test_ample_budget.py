@@ -75,8 +75,9 @@ def test_fedbuff_shrinks_a_move_and_trains_until_its_horizon():
     _, training_wh = run_job(settings | {"planner.policy": "none"})
     settings |= {"planner.policy": "full"}
     expected, need_wh = run_job(settings)
-    ample, _ = run_job(settings | {"training.energy_budget_wh": BUDGET_RATIO * need_wh})
-    assert list(map(describe_work, ample)) == list(map(describe_work, expected))
+    for ratio in (BUDGET_RATIO, 1.1):
+        ample, _ = run_job(settings | {"training.energy_budget_wh": ratio * need_wh})
+        assert list(map(describe_work, ample)) == list(map(describe_work, expected))
     budget_wh = 1.5 * training_wh
     assert need_wh > budget_wh
     limited, _ = run_job(settings | {"training.energy_budget_wh": budget_wh})

@@ -45,6 +45,23 @@ def test_a_fixed_policy_moves_tiles_although_energy_limits_the_training(policy, 
     assert compute_final_counts(LOW_ENERGY | settings) == [[500, 500]] * 2
 
 
+@pytest.mark.parametrize("policy", ["full", "table"])
+def test_a_fixed_policy_moves_tiles_although_the_training_needs_the_whole_budget(policy, tmp_path):
+    path = tmp_path / "moves.csv"
+    path.write_text("source,target,class,tile_count\nsat0,sat1,class0,5\nsat1,sat0,class1,5\n")
+    settings = {
+        "planner.policy": f"table:{path}" if policy == "table" else policy,
+        "data.tile_bytes": 1e5,
+        "training.tiles_per_s": 50,
+        "training.model_bytes": 1e6,
+        "training.objective": "accuracy",
+        "training.horizon_s": 5000,
+        "training.samples_per_round": 32,
+        "training.energy_budget_wh": 2,
+    }
+    assert compute_final_counts(settings) == [[500, 500]] * 2
+
+
 def test_negative_gains_only_rank_the_requests():
     settings = {"planner.policy": f"{__name__}:request_with_negative_gains"}
     assert compute_final_counts(settings) == [[500, 500]] * 2

@@ -146,7 +146,9 @@ class Redistributor:
         demand = self._strategy.compute_demand(
             snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
+        min_wh = 0.0
         if demand.is_mandatory and self._scenario.planner.policy != "planned":
+            min_wh = self._compute_mandatory_budget(snapshot, interval_s)
             budgets_wh = np.maximum(budgets_wh, self._compute_mandatory_energy(snapshot, end_s))
             routing = self._build_state(snapshot, draft, budgets_wh)
             routing = replace(routing, waits_for_contacts=not state.is_training)
@@ -157,7 +159,7 @@ class Redistributor:
                 demand, self._count_drawn_tiles(snapshot, state, draft, demand)
             )
         plan = self.router.solve(demand, routing, start_s, end_s)
-        plan = self._fit_energy_budget(plan, snapshot, state)
+        plan = self._fit_energy_budget(plan, snapshot, state, min_wh)
         backoff_count = min(max(2 * state.backoff_count, 1), TUNING.max_backoff_interval_count)
         state.backoff_count = float(backoff_count * plan.is_empty)
         state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
@@ -172,11 +174,26 @@ class Redistributor:
     def _compute_mandatory_energy(self, snapshot: PlannerInput, end_s: float) -> FloatArray:
         """Return what a fixed policy's moves may spend by end_s, even if training could use it."""
         spare_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
-        policy, energy = self._scenario.planner.policy, self._world.energy
-        if policy.startswith("table:") or is_import_path(policy):
+        if self._has_user_policy():
             return np.asarray(spare_wh)
+        energy = self._world.energy
         tile_wh = (energy.transmit_w + energy.receive_w) * self.tile_s / HOUR_S
         return np.asarray(np.maximum(BASELINE_ENERGY_SHARE * spare_wh, tile_wh).clip(max=spare_wh))
+
+    def _compute_mandatory_budget(self, snapshot: PlannerInput, interval_s: float) -> float:
+        """Return what a fixed policy gets of training.energy_budget_wh before the training.
+
+        A built-in one gets a share at the start, and then that share of each interval's part.
+        """
+        training = self._scenario.training
+        if self._has_user_policy() or not (budget_wh := training.energy_budget_wh):
+            return math.inf
+        first_wh = BASELINE_ENERGY_SHARE * budget_wh - snapshot.spent_wh
+        return max(first_wh, BASELINE_ENERGY_SHARE * budget_wh * interval_s / training.horizon_s)
+
+    def _has_user_policy(self) -> bool:
+        policy = self._scenario.planner.policy
+        return policy.startswith("table:") or is_import_path(policy)
 
     def _count_drawn_tiles(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, demand: Demand
@@ -226,18 +243,20 @@ class Redistributor:
         return epoch_s * max(round(share * slot_s / epoch_s), math.ceil(planning_s / epoch_s), 1)
 
     def _fit_energy_budget(
-        self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState
+        self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState, min_wh: float = 0.0
     ) -> FlowPlan:
-        """Scale plan down to the part of training.energy_budget_wh that training does not need."""
+        """Scale plan down to what training leaves of training.energy_budget_wh, or to min_wh."""
         training_wh = state.predict_remaining_energy(self._scenario.training, snapshot.time_s)
         spare_wh = (self._scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
         spare_wh -= state.decision.reserved_wh
         # The decided move may use the margin, since it was weighed against the budget.
         decided_wh = min(state.decision.outcome.transfer_wh, spare_wh - training_wh)
+        min_wh = min(min_wh, spare_wh)
         spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, decided_wh, 0)
         # If the move saves no time, training gets the remainders.
         tile_bytes, uses_remainders = self._scenario.data.tile_bytes, bool(state.decision.reason)
-        return scale_plan(self._world, tile_bytes, plan, spare_wh, uses_remainders)
+        uses_remainders |= min_wh > spare_wh
+        return scale_plan(self._world, tile_bytes, plan, max(spare_wh, min_wh), uses_remainders)
 
     def pack(
         self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft

@@ -26,7 +26,6 @@ from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.search.actions import Action
 from orbital_rebalancer.planning.search.pace import Pace
-from orbital_rebalancer.planning.search.selection import Selection
 
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 
@@ -221,11 +220,12 @@ def test_overdue_lease_ends_only_if_the_budget_covers_the_ground_plan(budget_wh,
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 def test_search_under_a_budget_includes_the_energy_of_slow_ground_links(aggregator):
     def predict_energy_wh(downlink_bps):
-        overrides = {"training.aggregator": aggregator, "training.energy_budget_wh": 1e6}
+        overrides = {"training.aggregator": aggregator}
+        need_wh = forecast_run(build_mesh_planner(overrides, downlink_bps)).energy_wh
+        overrides["training.energy_budget_wh"] = 1.2 * need_wh  # It lacks the margin, so it binds.
         planner = build_mesh_planner(overrides, downlink_bps)
-        snapshot = planner.build_initial_snapshot()
-        best = Selection(planner, snapshot, planner.start_epoch(snapshot)).best  # as if it binds
-        return best.proposal.decision.outcome.energy_wh, forecast_candidate(best)
+        decision = select_first_decision(planner).best.proposal.decision
+        return decision.outcome.energy_wh, forecast_run(planner)
 
     energy_wh, forecast = predict_energy_wh(5e6)
     assert energy_wh > 2 * predict_energy_wh(2e9)[0]

@@ -1,23 +1,37 @@
 """Predicts the schedule of a FedBuff job by planning its epochs. It predicts no accuracy."""
 
 import math
+from typing import Protocol
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.capture import ImagingPlan, divide_by_shares
-from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
 from orbital_rebalancer.planning.fedbuff.state import advance_exchange
 from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.captures import ReportedCaptures
 from orbital_rebalancer.records.exchange import BufferedUpdate, ExchangeOutcome, ExchangeState
-from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_EPOCH_COUNT = 4000
 """The rest of a longer job is extrapolated."""
+
+
+class SessionPlanner(Protocol):
+    """The part of FedBuffPlanner that a forecast uses."""
+
+    scenario: Scenario
+    world: World
+    initial_counts: IntArray
+    buffer_size: int
+
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule: ...
 
 
 class FedBuffForecast(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,7 +77,7 @@ def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> 
 
 
 def forecast_fedbuff(
-    planner: FedBuffPlanner, imaging: ImagingPlan | None, max_epoch_count: int = MAX_EPOCH_COUNT
+    planner: SessionPlanner, imaging: ImagingPlan | None, max_epoch_count: int = MAX_EPOCH_COUNT
 ) -> FedBuffForecast:
     """Raise InfeasibleError if the job cannot start. Captured tiles count as equally common."""
     world, horizon_s = planner.world, planner.scenario.training.horizon_s

@@ -1,12 +1,14 @@
 """The planner of a FedBuff job: epochs of sessions, and between them epochs that move tiles."""
 
 from collections.abc import Sequence
+from functools import cache, partial
 
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.fedbuff.forecast import forecast_fedbuff
 from orbital_rebalancer.planning.fedbuff.sessions import SessionCosts, SessionScheduler
 from orbital_rebalancer.planning.fedbuff.step_size import choose_step_size
 from orbital_rebalancer.planning.fedbuff.transfers import TransferScheduler
@@ -30,6 +32,24 @@ from orbital_rebalancer.training.cost import (
     count_buffer_flops,
 )
 from orbital_rebalancer.training.recipes import list_recipes
+
+
+def _predict_need_wh(
+    scenario: Scenario,
+    world: World,
+    label_counts: IntArray,
+    class_names: Sequence[str],
+    profile: JobProfile,
+) -> float:
+    """Return the job's energy without a budget. With a target, it may end at once, so return 0."""
+    if not scenario.training.has_fixed_duration:
+        return 0.0
+    scenario = replace(scenario, training=replace(scenario.training, energy_budget_wh=None))
+    planner = FedBuffPlanner(scenario, world, label_counts, class_names, profile)
+    try:
+        return forecast_fedbuff(planner, profile.imaging).energy_wh
+    except InfeasibleError:
+        return 0.0
 
 
 class FedBuffPlanner:
@@ -68,9 +88,9 @@ class FedBuffPlanner:
         self.buffer_size, self.costs = buffer_size, build_costs(recipe)
         self._imaging = profile.imaging
         self._first_costs = build_costs(replace(recipe, omits_model=is_preinstalled))
-        self._transfers = TransferScheduler(
-            scenario, world, label_counts, class_names, profile, recipe
-        )
+        arguments = scenario, world, label_counts, class_names, profile
+        predict_need_wh = cache(partial(_predict_need_wh, *arguments))
+        self._transfers = TransferScheduler(*arguments, recipe, predict_need_wh)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no step can ever follow."""

@@ -4,7 +4,7 @@ They have no sessions, because their forests use the same ground links.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -25,7 +25,7 @@ from orbital_rebalancer.planning.restoration_planner import (
     build_transfer_epoch,
 )
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.plan_energy import scale_plan
+from orbital_rebalancer.planning.routing.plan_energy import compute_plan_energy, scale_plan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState, build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import BatteryAllocation
@@ -45,7 +45,7 @@ MAX_REMAINING_SHARE = 1 / 3
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
 MAX_MOVE_BUDGET_SHARE = 0.25
-"""No move takes the spent energy beyond this share of training.energy_budget_wh."""
+"""If training.energy_budget_wh binds, no move takes the spent energy beyond this share of it."""
 POLL_S = 2.0
 POLL_INTERVAL_SHARE = 0.1
 """Of training.horizon_s. In its second half, this long without a plan triggers a poll."""
@@ -64,7 +64,10 @@ class TransferScheduler:
         class_names: Sequence[str],
         profile: JobProfile,
         recipe: Recipe,
+        predict_need_wh: Callable[[], float],
     ) -> None:
+        """predict_need_wh returns what the job would spend without training.energy_budget_wh."""
+        self._predict_need_wh = predict_need_wh
         self._scenario, self._world, self._label_counts = scenario, world, label_counts
         satellite_names = world.node_names[: world.satellite_count]
         table_counts = read_table_counts(
@@ -154,12 +157,18 @@ class TransferScheduler:
     def _solve(
         self, demand: Demand, routing: RoutingState, snapshot: PlannerInput, end_s: float
     ) -> FlowPlan:
-        """Route demand, and scale it down to its share of training.energy_budget_wh."""
-        budget_wh = self._scenario.training.energy_budget_wh or math.inf
-        if (spare_wh := MAX_MOVE_BUDGET_SHARE * budget_wh - snapshot.spent_wh) <= 0:
-            return FlowPlan()
+        """Route demand. If training.energy_budget_wh binds, scale it down to its share of that."""
         plan = self._router.solve(demand, routing, snapshot.time_s, end_s)
-        return scale_plan(self._world, self._scenario.data.tile_bytes, plan, spare_wh, True)
+        if not (budget_wh := self._scenario.training.energy_budget_wh):
+            return plan
+        world, tile_bytes = self._world, self._scenario.data.tile_bytes
+        total_wh = snapshot.spent_wh + compute_plan_energy(world, tile_bytes, plan).sum()
+        max_wh = MAX_MOVE_BUDGET_SHARE * budget_wh
+        if total_wh <= max_wh or (total_wh <= budget_wh and self._predict_need_wh() <= budget_wh):
+            return plan
+        if max_wh <= snapshot.spent_wh:
+            return FlowPlan()
+        return scale_plan(world, tile_bytes, plan, max_wh - snapshot.spent_wh, True)
 
     def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
         """Return when the ground can next restore tiles, or poll for lost ones, from min_time_s on.
