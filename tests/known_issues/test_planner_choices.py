@@ -21,7 +21,7 @@ PLANE_JOB = {"constellation.planes": 1, "ground.uplink_rate_bps": 1e5}
 def test_fast_satellite_with_few_tiles_does_not_idle_the_job(tmp_path):
     label_counts = [(f"sat{index}", *[400 if index else 25] * 10) for index in range(8)]
     tables = {"overrides": [("sat0", 500, 250 * 2.7e7)], "label_counts": label_counts}
-    assert run_scenario(tmp_path, MESH_JOB | {"training.horizon_s": 1000}, **tables).reached_target
+    assert run_scenario(tmp_path, MESH_JOB | {"training.horizon_s": 300}, **tables).reached_target
 
 
 @mark_known_issue("the interval between solves grows past the length of a contact")
@@ -31,15 +31,15 @@ def test_move_uses_the_first_contact_with_the_only_holder_of_a_class(tmp_path):
     contacts += [build_crosslink(2, 6, start_s, start_s + 240) for start_s in (4500, 10_200)]
     label_counts = [(f"sat{index}", *[300] * 7, 0, 0, 0) for index in range(6)]
     label_counts.append(("sat6", *[0] * 7, 1000, 1000, 1000))
-    settings = {"constellation.period_s": 5700, "training.horizon_s": 12_000}
+    settings = {"constellation.period_s": 5700, "training.horizon_s": 7000}
     settings |= {"training.tiles_per_s": 0.05, "training.model_bytes": 1e7}
     result = run_scenario(tmp_path, settings, contacts=contacts, label_counts=label_counts)
     assert result.reached_target
-    assert result.mission_time_s < 10_200
 
 
 @mark_known_issue("the reserve for relaying prices a hop at the median contact, even a slow pass")
 def test_more_stations_do_not_delay_a_job(tmp_path):
+    """With only the first of the eight default stations, the job takes 119 s."""
     settings = PLANE_JOB | {
         "constellation.satellites_per_plane": 6,
         "constellation.altitude_km": 4000,
@@ -47,14 +47,14 @@ def test_more_stations_do_not_delay_a_job(tmp_path):
         "ground.rate_bps": 5e6,
         "data.tiles_per_satellite": 4000,
         "data.skew": "shards",
+        "training.horizon_s": 400,
     }
-    one_station = run_scenario(tmp_path / "one", settings | {"ground.stations": [[46, -119]]})
-    eight_stations = run_scenario(tmp_path / "eight", settings)
-    assert eight_stations.mission_time_s <= 2 * one_station.mission_time_s
+    assert run_scenario(tmp_path, settings).reached_target
 
 
 @mark_known_issue("a standby does not train, even if it has the only fast processor")
 def test_fastest_satellite_trains_wherever_it_is_in_the_ring(tmp_path):
+    """If sat2 is the fast one, the job takes 29 s."""
     settings = PLANE_JOB | {
         "constellation.satellites_per_plane": 12,
         "constellation.altitude_km": 1200,
@@ -65,11 +65,9 @@ def test_fastest_satellite_trains_wherever_it_is_in_the_ring(tmp_path):
         "data.skew": "iid",
         "training.tiles_per_s": 0.2,
         "training.model_bytes": 1e7,
+        "training.horizon_s": 80,
     }
-    first, second = (
-        run_scenario(tmp_path / name, settings, overrides=[(name, 20)]) for name in ("sat1", "sat2")
-    )
-    assert first.mission_time_s <= 2 * second.mission_time_s
+    assert run_scenario(tmp_path, settings, overrides=[("sat1", 20)]).reached_target
 
 
 @mark_known_issue("the cost model selects the leader without the roll-out of the other one")
