@@ -164,7 +164,9 @@ def _run_round(
 ) -> Float32Array:
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(scenario.seed))
     timeout_s, is_custom = scenario.cluster.stall_timeout_s, is_import_path(recipe.algorithm)
-    components, is_repeated = get_components(layout, recipe), is_custom and not is_resuming()
+    is_repeated = is_custom and not is_resuming()
+    with limit_call(f"the constructors of {recipe.algorithm!r}", timeout_s):
+        components = get_components(layout, recipe)
 
     def compute_sum(state: ServerState, prepare_call: Callable[[], None]) -> PackedUpdate:
         with limit_call(f"local training with {recipe.algorithm!r}", timeout_s):
