@@ -48,6 +48,7 @@ from orbital_rebalancer.runs.host_directory import (
 from orbital_rebalancer.runs.leader_files import require_leader_files
 from orbital_rebalancer.runs.mirror_repair import repair_mirror
 from orbital_rebalancer.runs.older_charge import append_older_charge
+from orbital_rebalancer.runs.reopening import answer_presence_query, has_waiting_majority
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
 from orbital_rebalancer.runs.stopped_log import (
     POLL_INTERVAL_S,
@@ -63,6 +64,11 @@ if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 RUN_ID_BYTES = 16
+NO_MAJORITY = Refuse(
+    "stalled",
+    "the finished run lacks files, and no majority of the hosts ran `resume` within "
+    "cluster.stall_timeout_s. Its results are unchanged. Run `resume` on every host.",
+)
 
 
 def read_published_summary(log: StoppedLog, job_id: str) -> dict[str, Any]:
@@ -102,6 +108,7 @@ class HostStart:
         self._wait_start_s = 0.0
         self._expired_wait: Wait | None = None
         self._has_published_gauges = False
+        self._presence_query_id = ""
         self._has_intact_mirror = False
         """Whether the mirror, if any, has been verified since this host's processes last ran."""
         self._has_only_caught_up = False
@@ -210,6 +217,8 @@ class HostStart:
             log.verify_log(self._identity.job_id)
         if step.limits is not None and not self._verify_limits(step.limits):
             return
+        if isinstance(step, Reopen) and not (step.polls_satellites or self._poll_majority()):
+            return
         # The hosts of an open job all change its limits at once, and have no summary to lose.
         if log.host_count == 1 or (isinstance(step, Reopen) and self._position.is_published):
             may_train = isinstance(step, SetLimits) or step.polls_satellites
@@ -227,6 +236,18 @@ class HostStart:
         )
         if log.append_record(record, head.length):
             self._command, self._has_only_caught_up = Command(), False
+
+    def _poll_majority(self) -> bool:
+        """Return False while too few hosts wait to elect a leader that replaces the summary."""
+        host_count = self._log.host_count
+        if host_count == 1 or not self._position.is_published:
+            return True
+        query_id = self._presence_query_id = self._presence_query_id or secrets.token_hex(8)
+        if self._log.use_log(lambda log: has_waiting_majority(log, query_id, host_count)):
+            return True
+        fallback = Exit() if self._position.lacks_tiles else NO_MAJORITY
+        self.wait_for_change(Wait(f"{host_count} hosts to run `resume`", fallback))
+        return False
 
     def _verify_limits(self, limits: StoppingLimits) -> bool:
         """Return False while a gauge is awaited. Raise InputError if limits are infeasible."""
@@ -336,6 +357,9 @@ class HostStart:
         )
         if is_member and self._command.limits and state.storage == "stored":
             self._publish_gauges()
+        host_index = self._position.host_index
+        if host_index and state.storage == "stored" and state.head.outcome:
+            self._log.use_log(lambda log: answer_presence_query(log, host_index))
         key = (
             step,
             state.storage,

@@ -41,6 +41,7 @@ from orbital_rebalancer.results.log_guard import (
 from orbital_rebalancer.results.log_reader import LogReader
 from orbital_rebalancer.results.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runs.host_directory import remove_summary
+from orbital_rebalancer.runs.reopening import find_revoked_finish
 from orbital_rebalancer.runs.stale_gauges import DebitBounds, discard_stale_gauges
 from orbital_rebalancer.runtime.files.history_writer import (
     HistoryWriter,
@@ -305,6 +306,10 @@ class StoppedLog:
         finish, index = self._prepare_finish(status, reason)
         if self.use_log(has_job_finished):
             return
+        if finish.status == "stopped" and (
+            revoked := self.query_log(find_revoked_finish, Finish | None)
+        ):
+            finish = replace(finish, status=revoked.status, reason=revoked.reason)
         remove_summary(self.directory)  # A backup can have one although the log is open.
         if self.host_count > 1 and self.use_log(lambda log: log.get_length() == index):
             self.copy_from_etcd()  # An uploaded inventory is valid only at this length.

@@ -260,3 +260,25 @@ def test_original_without_its_history_tail_and_stores_keeps_every_commit(transfe
         (snapshot / name).rename(original / name)
     assert run_json_command("status", original) == expected_status
     assert run_json_command("status", original.rename(f"{original}-moved")) == expected_status
+
+
+def test_resume_without_a_majority_keeps_the_summary(start_host, resume_host):
+    settings = SETTINGS | {"training.horizon_s": 150}
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    directory = launchers[0].directory
+    expected = (directory / "summary.json").read_bytes()
+    for pattern in "tensors/00001-model-*", "models/*0001.safetensors":
+        (path,) = directory.glob(pattern)
+        path.unlink()
+    timeouts = "cluster.stall_timeout_s=5", "cluster.failure_timeout_s=2"
+    leader = resume_host(directory, "--set", timeouts[0], "--set", timeouts[1])
+    leader.wait(exit_status=3)
+    assert (directory / "summary.json").read_bytes() == expected
+    assert "no majority of the hosts" in leader.read_stderr()
+    resumed = [resume_host(launcher.directory) for launcher in launchers]
+    for launcher, exit_status in zip(resumed, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    assert path.exists()
+    assert orbital.open_run(directory).summary["outcome"] == "horizon"
