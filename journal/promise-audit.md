@@ -173,3 +173,13 @@ python -m benchmarks.fault_check OUTPUT orbit_mixed -- examples/orbit.toml --var
 ```
 
 This record has 1,000 tiles a satellite instead of 20,000. It predates the last commits, one of which changes how a long parcel is admitted (3e12bb68).
+
+### With the rules for missing tiles
+The runs shared four cores with each other, where the ten modes took 12 minutes. The other cases and pairs were not repeated with these rules.
+
+| Runs | Source | Result |
+|---|---|---|
+| All ten modes | d8e1871f, and again 065eed21 | No violation. They lost 87 to 1,407 tiles each, and only the two jobs without an archive ended with missing ones. |
+| `unnoticed_damage`, `stopped_disks`, `handoffs`, `finish` and `disks`, whose job has no archive | bc26481d | No violation |
+| Pair 0 of seed 0 | d8e1871f | No violation in its three runs |
+| Pairs 3 and 6 | bc26481d | The same |
