@@ -43,6 +43,12 @@ that train on the ground, the owner had no tile left to lose. The runs found thr
 
 A restoration of 78 s in a job of 600 s cost 3 of 21 rounds. The test accuracy was 0.556, against 0.596 with a fast uplink, on one seed.
 
+## Regressions of these rules
+
+- The epoch did not end with its last transfer [if a shorter one had fewer hops](bugs/restoration-idles-until-horizon.md).
+- The rule for half of the horizon [cost a job its target](bugs/restoration-forfeits-target.md). A job now keeps waiting while the trend of its accuracy meets the target.
+- The restoration after a plateau [drew new random faults](bugs/plateau-restoration-draws-faults.md).
+
 ## What remains
 
 - A leader returns its lease only while it and the owner both reach a station. It also learns only of the losses in the groups that it visits.

@@ -76,8 +76,8 @@ def draw_faults(
     mean_count += 0.0 if plan.attempt else settings.random_per_epoch
     if len(schedule.hops) == 0 or not mean_count:
         return {}
-    if schedule.is_restoration:  # new losses in every epoch would never let the job finish
-        return {}
+    if schedule.is_restoration or schedule.follows_plateau is True:
+        return {}  # New losses in every epoch would never let the job finish.
     plan_id = f"{plan.epoch}.{plan.attempt}" if plan.attempt else plan.epoch
     rng = np.random.default_rng([scenario.seed, plan.epoch, *b"faults", *[1] * plan.attempt])
     tile_hops = schedule.select_tile_hops()

@@ -37,6 +37,7 @@ from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.restoration_planner import (
     RestorationPlanner,
     may_postpone_restoration,
+    should_postpone_restoration,
 )
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
@@ -367,6 +368,8 @@ class Planner:
             return False
         if not count:
             state.requested_tile_count = state.next_request_s = UNSET
+            return False
+        if should_postpone_restoration(self._training, snapshot):
             return False
         if count == state.requested_tile_count and time_s < (state.next_request_s or 0.0):
             return False

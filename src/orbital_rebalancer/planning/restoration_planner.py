@@ -38,6 +38,8 @@ MAX_EPOCH_S = 150.0
 
 MAX_POSTPONED_SHARE = 0.5
 """Of training.horizon_s. A job that has not reached its target by then may never do so."""
+MIN_TREND_VERSION_COUNT = 2
+"""A line through fewer accuracies is undefined."""
 MAX_LEASE_DELAY_SHARE = 0.1
 """Of the mission time so far. The job may not need the tiles that delay its next lease."""
 MAX_UPLINK_SHARE = 0.5
@@ -51,6 +53,29 @@ SHORTENED_TIME_RATIO = 1.1
 def may_postpone_restoration(training: TrainingSettings, time_s: float) -> bool:
     """Return whether the job can expect to restore its tiles after its target."""
     return not training.has_fixed_duration and time_s < MAX_POSTPONED_SHARE * training.horizon_s
+
+
+def should_postpone_restoration(training: TrainingSettings, snapshot: PlannerInput) -> bool:
+    """Return whether the job still expects its target, which an interruption could forfeit."""
+    if may_postpone_restoration(training, snapshot.time_s):
+        return True
+    return not training.has_fixed_duration and _predicts_target(training, snapshot)
+
+
+def _predicts_target(training: TrainingSettings, snapshot: PlannerInput) -> bool:
+    """Return whether the linear trend of the later half of the accuracies meets the target.
+
+    The trend is extrapolated to training.horizon_s. Learning curves flatten, so it is optimistic.
+    """
+    version_count = len(snapshot.accuracies)
+    indices = np.arange(version_count // 2, version_count)
+    if len(indices) < MIN_TREND_VERSION_COUNT:
+        return False
+    trend = np.polynomial.Polynomial.fit(indices, np.asarray(snapshot.accuracies)[indices], 1)
+    if training.target_class_recall and trend(version_count) >= training.target_accuracy:
+        return False  # Only the recall is below its target, and it may need the missing tiles.
+    horizon_index = version_count * training.horizon_s / snapshot.time_s - 1
+    return bool(trend(horizon_index) >= training.target_accuracy)
 
 
 def build_transfer_epoch(
@@ -70,7 +95,7 @@ def build_transfer_epoch(
         hop_counts = np.maximum(hop_counts, count_satellite_hops(packed.hops, len(hop_counts)))
         larger, packed = pack(hop_counts)
         retry = larger.build_schedule(snapshot, packed)
-        if _sum_tile_bits(retry) > _sum_tile_bits(schedule):
+        if _count_fragments(retry) > _count_fragments(schedule):
             return retry, larger
     return schedule, draft
 
@@ -81,8 +106,10 @@ def count_satellite_hops(hops: RecordArray, satellite_count: int) -> IntArray:
     return np.bincount(ends, minlength=satellite_count)[:satellite_count]
 
 
-def _sum_tile_bits(schedule: Schedule) -> float:
-    return float(schedule.select_tile_hops()["bits"].sum())
+def _count_fragments(schedule: Schedule) -> int:
+    """Return the tile fragments that schedule sends. Each counts once, however long its route."""
+    spans = schedule.spans
+    return 0 if spans is None else int((spans["stop"] - spans["first"]).sum())
 
 
 class RestorationPlanner:
@@ -131,7 +158,7 @@ class RestorationPlanner:
         training, uplink_s = self._scenario.training, self._compute_uplink_s(snapshot)
         duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * uplink_s
         remaining_s = min(training.horizon_s, self._world.contacts.end_s) - snapshot.time_s
-        if may_postpone_restoration(training, snapshot.time_s):
+        if should_postpone_restoration(training, snapshot):
             max_s = min(lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, remaining_s)
             return duration_s if duration_s <= max_s else None
         max_uplink_s = min(remaining_s - MIN_WAIT_S, MAX_UPLINK_SHARE * training.horizon_s)
@@ -162,7 +189,8 @@ class RestorationPlanner:
             used_s = float(hops["end_s"].max()) - snapshot.time_s
             if (duration_s := max(MIN_WAIT_S + SHORTENED_TIME_RATIO * used_s, min_s)) < max_s:
                 shorter = self._schedule_uplinks(snapshot, duration_s)
-                if _sum_tile_bits(shorter[0]) >= _sum_tile_bits(schedule) / SHORTENED_TIME_RATIO:
+                min_fragment_count = _count_fragments(schedule) / SHORTENED_TIME_RATIO
+                if _count_fragments(shorter[0]) >= min_fragment_count:
                     return shorter
         return schedule, draft
 

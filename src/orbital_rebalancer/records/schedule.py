@@ -149,6 +149,8 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     """Mission time from the snapshot that the flows were solved on to the last transfer's start."""
     is_restoration: bool = False
     """The epoch follows the target, and only polls the satellites and restores lost tiles."""
+    follows_plateau: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set if the epoch only restores lost tiles after a plateau. It counts as mission time."""
     planner_state: bytes = b""
     move_reason: MoveReason | None = None
     """Why the transfers were requested, if the policy says."""

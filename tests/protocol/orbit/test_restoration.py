@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.final_polling import assert_all_tiles_are_held, run_to_target
 from support.orbit_jobs import (
     build_cluster,
@@ -17,6 +18,7 @@ from support.orbit_jobs import (
 from support.orbit_scripts import extend_job, list_holders, list_station_rows, run_planned_job
 
 from orbital_rebalancer.base.ranges import clip_ranges
+from orbital_rebalancer.execution.random_faults import draw_faults
 from orbital_rebalancer.planning import restoration_planner
 from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
 from orbital_rebalancer.protocol.state.retention import list_intervals
@@ -227,3 +229,9 @@ def test_plateau_under_a_lease_is_followed_by_the_restoration(tmp_path, monkeypa
     assert list_records(cluster, Finish)[0].status == "plateau"
     assert cluster.leader.committed.time_s < 300
     assert_all_tiles_are_held(cluster)
+    scenario, plans = cluster.job.scenario, list_records(cluster, Plan)
+    scenario = replace(scenario, faults=replace(scenario.faults, random_per_epoch=50.0))
+    training_plan = next(plan for plan in plans if len(plan.schedule.training))
+    assert draw_faults(scenario, training_plan, 4)
+    assert len(plans[-1].shipments)
+    assert not draw_faults(scenario, plans[-1], 4)

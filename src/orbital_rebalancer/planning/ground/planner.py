@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.leadership.lease_planner import build_idle_sche
 from orbital_rebalancer.planning.restoration_planner import (
     RestorationPlanner,
     may_postpone_restoration,
+    should_postpone_restoration,
 )
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
@@ -141,9 +142,11 @@ class GroundPlanner:
         poll_s = self._choose_poll_interval(time_s)
         polls_all = self._needs_loss_reports(time_s) or snapshot.captures is not None
         polls_all = polls_all and time_s >= state.next_poll_s
-        is_postponed = may_postpone_restoration(self.scenario.training, time_s)
-        has_uplinks = not is_postponed and time_s >= state.next_restoration_s
-        has_uplinks = has_uplinks and bool(snapshot.missing_counts[~snapshot.silent].any())
+        has_uplinks = (
+            time_s >= state.next_restoration_s
+            and bool(snapshot.missing_counts[~snapshot.silent].any())
+            and not should_postpone_restoration(self.scenario.training, snapshot)
+        )
         schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
         if schedule is not None and has_uplinks:  # Such epochs take at most half of the time.
             state.next_restoration_s = 2 * schedule.deadline_s - time_s

@@ -241,6 +241,9 @@ class Leader:
                 yield from self._append_finish(stop)
                 return
             self._require_ground_tiles()
+            if self._stopping.plateau:
+                schedule = msgspec.structs.replace(plan.schedule, follows_plateau=True)
+                plan = msgspec.structs.replace(plan, schedule=schedule)
             spec = self._fedbuff.describe_round(plan.schedule, committed)
             plan = msgspec.structs.replace(plan, previous_hash=self._log.head_hash, round=spec)
             yield from self._log.append_record(plan)
