@@ -23,7 +23,7 @@ The trial rounds apply the last option to `train` and `compute_step`, under ever
 
 ## Cost
 A user's algorithm takes five more trial steps of the server, up to four more trial sums, and four more calls of its constructors. A counter that only serves logging is now refused too, as is an attribute with uninitialized memory.
-A run that has already started is not tested again. A global variable that first matters after the third round is still not detected.
+A run that has already started is not tested again. A global variable is detected only if it changes a repeated call. The independent test of the second fix passed a running maximum in a module's dictionary, which is an open bug.
 
 ## Test
 `test_state_in_an_attribute_is_refused` in `tests/training/algorithms/test_user_algorithms.py`. `test_state_outside_the_task_is_refused` in

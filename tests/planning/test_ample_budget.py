@@ -4,7 +4,9 @@ from itertools import count
 
 import numpy as np
 import pytest
+from support.fedbuff_jobs import BUDGETED_MOVES
 from support.orbit_jobs import list_records
+from support.table_jobs import run_scenario
 
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
@@ -83,3 +85,11 @@ def test_fedbuff_shrinks_a_move_and_trains_until_its_horizon():
     limited, _ = run_job(settings | {"training.energy_budget_wh": budget_wh})
     assert any(len(schedule.transfers) for schedule in limited)
     assert limited[-1].deadline_s > 0.9 * settings["training.horizon_s"]
+
+
+@pytest.mark.processes
+def test_fedbuff_with_a_target_keeps_energy_for_its_training(tmp_path):
+    """The moves alone would take 7.9 Wh."""
+    summary = run_scenario(tmp_path, BUDGETED_MOVES | {"training.energy_budget_wh": 8}).summary
+    assert summary["reached_target"]
+    assert summary["moved_tile_count"] > 0

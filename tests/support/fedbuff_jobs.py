@@ -59,3 +59,23 @@ def list_outcomes(cluster):
 
 def list_discard_reasons(cluster):
     return {row[2] for outcome in list_outcomes(cluster) for row in outcome.discards}
+
+
+BUDGETED_MOVES = {
+    "constellation.planes": 2,
+    "constellation.satellites_per_plane": 4,
+    "constellation.altitude_km": 6000,
+    "links.max_range_km": 20_000,
+    "data.tiles_per_satellite": 200,
+    "data.tile_bytes": 2e7,
+    "data.tile_size": 4,
+    "data.skew": "shards",
+    "training.algorithm": "fedbuff",
+    "training.model": "mlp",
+    "training.model_bytes": 1e6,
+    "training.tiles_per_s": 5,
+    "training.target_accuracy": 0.2,
+    "training.horizon_s": 2000,
+    "planner.policy": "full",
+}
+"""A job with a target, whose moves need more energy than its training."""

@@ -1,5 +1,6 @@
 """The planner of a FedBuff job: epochs of sessions, and between them epochs that move tiles."""
 
+import math
 from collections.abc import Sequence
 from functools import cache, partial
 
@@ -41,9 +42,9 @@ def _predict_need_wh(
     class_names: Sequence[str],
     profile: JobProfile,
 ) -> float:
-    """Return the job's energy without a budget. With a target, it may end at once, so return 0."""
+    """Return the job's energy without a budget. With a target, no end is known: infinity."""
     if not scenario.training.has_fixed_duration:
-        return 0.0
+        return math.inf
     scenario = replace(scenario, training=replace(scenario.training, energy_budget_wh=None))
     planner = FedBuffPlanner(scenario, world, label_counts, class_names, profile)
     try:
