@@ -51,3 +51,8 @@ reading every call that opens or maps a file. A new file needs a row.
 - **A listed file that the user's code keeps open or mapped** is verified again only at the job's end, where damage counts as a fault.
 - **The unnamed files of the first decoding** hold raw images for some seconds without a hash, like swap space.
 - **`check` and `report` believe `world.msgpack` and the contacts of a finished run.** A published copy has no inputs to compare them with.
+
+## The reference job with all of these fixes
+`run examples/orbit.toml --check` ran three times before and after, alternately, on 32 cores. Another job used a part of 8 of them for some of the time.
+It took 38.2, 31.2 and 39.4 s before (commit 1a5ca77b), and 34.5, 39.6 and 36.8 s after (commit a5210e24), so the cost is below the noise.
+Its user CPU time rose from 167 to 189 s to 186 to 207 s. The model, the 63 rounds and the mission time of 199.85 s are the same.
