@@ -3,9 +3,11 @@
 import itertools
 import re
 import shutil
+import signal
 from contextlib import closing
 
 import grpc
+import psutil
 import pytest
 from support.commands import run_command
 from support.etcd import (
@@ -16,8 +18,9 @@ from support.etcd import (
     require_etcd,
     wait_until,
 )
+from support.processes import send_signals, stop_processes
 
-from orbital_rebalancer.etcd.content import compute_digests, is_database_crash
+from orbital_rebalancer.etcd.content import compute_digests, find_damage, is_database_crash
 from orbital_rebalancer.etcd.restart import MemberStatus, is_own_copy_corrupt
 from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.commit_log import FencedError, LogCorruptError
@@ -61,6 +64,17 @@ def flip_bit(cluster, index, value, mask=1):
         for offset in offsets:
             file.seek(offset)
             file.write(bytes([value[0] ^ mask]))
+
+
+def flip_bit_in_two_members(cluster, value, mask=1):
+    """No supervisor sees one flip without the other, so neither member is replaced."""
+    supervisors = [psutil.Process(process.pid) for process in cluster.supervisors.values()]
+    stop_processes(supervisors)
+    try:
+        for index in (0, 1):
+            flip_bit(cluster, index, value, mask)
+    finally:
+        send_signals(supervisors, signal.SIGCONT)
 
 
 def move_raft_leader(cluster, index):
@@ -127,8 +141,7 @@ def test_last_intact_database_is_kept_beside_two_corrupt_ones(cluster, capfd, tm
 
 @pytest.mark.processes
 def test_client_reads_an_entry_from_another_member(cluster):
-    flip_bit(cluster, 0, CHECKSUMMED)
-    flip_bit(cluster, 1, CHECKSUMMED)  # Equal members are not replaced meanwhile.
+    flip_bit_in_two_members(cluster, CHECKSUMMED)
     with open_log(cluster, [0, 1]) as log, pytest.raises(LogCorruptError, match="checksum"):
         read_payloads(log)
     with open_log(cluster) as log:
@@ -137,10 +150,10 @@ def test_client_reads_an_entry_from_another_member(cluster):
 
 @pytest.mark.processes
 def test_client_reads_a_malformed_head_from_another_member(cluster):
-    for index in (0, 1):
-        flip_bit(cluster, index, UNCHECKSUMMED, mask=0x80)  # invalid UTF-8
+    flip_bit_in_two_members(cluster, UNCHECKSUMMED, mask=0x80)  # invalid UTF-8
     with open_log(cluster, [0, 1]) as log, pytest.raises(LogCorruptError, match="malformed"):
         log.get_length()
+    assert "malformed" in find_damage(cluster.config, 0)  # Each supervisor may call it at any time.
     with open_log(cluster) as log:
         assert (log.get_length(), log.get_leadership()) == (len(PAYLOADS), (1, LEADER_ID))
     with open_log(cluster) as log:  # Each new client begins with member 0.

@@ -357,7 +357,10 @@ class EtcdLog:
         # the length, and a leader that keeps appending could then starve its successor.
         self._resolve_name()
         request = _build_prefix_request(self._root + b"terms/", _MANIFEST_PAGE_SIZE)
-        leader_ids = [key_value.value.decode() for key_value in self._scan_range(request)]
+        try:
+            leader_ids = [key_value.value.decode() for key_value in self._scan_range(request)]
+        except UnicodeDecodeError as error:
+            raise LogCorruptError(f"{self._root.decode()}terms/ is malformed: {error}") from error
         length = self.get_length()
         rows = [
             (int(item.key.rpartition(b"/")[2]), _parse_manifest(item).term)
