@@ -79,6 +79,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 ## Leading from orbit
 
 - [leader-in-orbit](leader-in-orbit.md): The lease protocol, under which a satellite leads.
+- [bundle-delivery](bundle-delivery.md): Copies, shared failure records and rerouting of the bundles between the leader and the ground.
 - [lease-survival](lease-survival.md): Keeping a lease through failed links and leaders.
 - [resume-under-a-lease](resume-under-a-lease.md): Repeating a seed's result across kills and scheduled faults.
 - [repair-within-a-round](repair-within-a-round.md): Collecting the updates that a failure has cut off.

@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def list_runs(arguments: argparse.Namespace) -> list[Run]:
-    """Return the selected runs and their partners without faults, seed by seed."""
+    """Return the selected runs and those of their references, seed by seed."""
     runs = []
     for seed in arguments.seeds:
         for fleet in arguments.fleet or MESHES + CHAINS:
@@ -50,7 +50,8 @@ def list_runs(arguments: argparse.Namespace) -> list[Run]:
             if names := [
                 name for name in names if name == NO_FAULTS or fleet in CASES[name].fleets
             ]:
-                runs += [Run(name, fleet, seed) for name in dict.fromkeys([NO_FAULTS, *names])]
+                references = [CASES[name].reference for name in names if name != NO_FAULTS]
+                runs += [Run(name, fleet, seed) for name in dict.fromkeys([*references, *names])]
     return runs
 
 

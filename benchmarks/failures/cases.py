@@ -1,12 +1,14 @@
 """The fleets and faults of the failure benchmark, and the scenario of one run."""
 
 import csv
+import math
 import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.execution.bursts import SatelliteOutages
 from orbital_rebalancer.experiments.seeds import apply_seed
 from orbital_rebalancer.scenario.faults import FACTOR_COLUMN, FAULT_COLUMNS
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
@@ -27,7 +29,9 @@ SMALL_MESH = {
 }
 LOSS_TIME_S = 20.0
 PERMANENT_S = 1e9
+OUTAGE_SHARE = 0.15
 NO_FAULTS = "none"
+CONTACT_COLUMNS = "source", "target", "start_s", "end_s", "rate_bps", "light_s", "reverse_rate_bps"
 
 Settings = dict[str, object]
 
@@ -48,7 +52,9 @@ class Case(NamedTuple):
     limit: float
     goal: float
     build_settings: Callable[[Run, Scenario, Path], Settings]
-    """Its arguments are the run, its scenario without faults, and a path for a fault schedule."""
+    """Its arguments are the run, its scenario without faults, and a path for a table."""
+    reference: str = NO_FAULTS
+    """The case whose mission time divides this one's."""
 
 
 def set_faults(**values: object) -> Callable[[Run, Scenario, Path], Settings]:
@@ -101,6 +107,32 @@ def write_slow_tenth(_: Run, scenario: Scenario, path: Path) -> Settings:
     return {"faults.schedule": str(path)}
 
 
+def write_announced_outages(_: Run, scenario: Scenario, path: Path) -> Settings:
+    """Remove the outages that OUTAGE_SHARE would draw from the contact plan."""
+    world, horizon_s = build_world(scenario), scenario.training.horizon_s
+    faulty = apply_overrides(scenario, {"faults.satellite_outage_share": OUTAGE_SHARE})
+    outages: dict[int, list[tuple[float, float]]] = {}
+    for _id, fault in SatelliteOutages(faulty, world.satellite_count).iterate_faults(0, horizon_s):
+        for satellite in fault.targets:
+            outages.setdefault(satellite, []).append((fault.time_s, fault.end_s))
+    indices, rows = world.contacts.get_overlapping(0, horizon_s), []
+    contacts = world.contacts.rows[indices]
+    contacts = contacts[contacts["source"] < contacts["target"]]  # a CSV row has both directions
+    for source, target, start_s, end_s, rate_bps, light_s in contacts.tolist():
+        reverse_bps = rate_bps if target < world.satellite_count else world.uplink_rate_bps
+        names, time_s = (world.node_names[source], world.node_names[target]), start_s
+        both = [*outages.get(source, ()), *outages.get(target, ())]
+        overlapping = sorted(item for item in both if item[0] < end_s and item[1] > start_s)
+        for down_s, up_s in [*overlapping, (end_s, end_s)]:
+            if time_s < down_s:
+                rows.append((*names, time_s, down_s, rate_bps, light_s, reverse_bps))
+            time_s = max(time_s, up_s)
+    write_table(path, CONTACT_COLUMNS, rows)
+    return {"constellation.contacts": str(path)}
+
+
+set_outages = set_faults(satellite_outage_share=OUTAGE_SHARE)
+
 CASES = {
     "contacts_10": Case(
         "10% of the contacts fail", MESHES, 1.15, 1.05, set_faults(contact_failure_share=0.1)
@@ -108,9 +140,7 @@ CASES = {
     "contacts_20": Case(
         "20% of the contacts fail", MESHES, 1.3, 1.1, set_faults(contact_failure_share=0.2)
     ),
-    "outages": Case(
-        "15% of the satellites are down", MESHES, 1.4, 1.2, set_faults(satellite_outage_share=0.15)
-    ),
+    "outages": Case("15% of the satellites are down", MESHES, 1.4, 1.2, set_outages),
     "random_3": Case(
         "Three random faults a baseline epoch", MESHES, 1.7, 1.3, set_random_faults(3)
     ),
@@ -136,6 +166,13 @@ CASES = {
         "5% of the contacts fail", CHAINS, 2.8, 1.5, set_faults(contact_failure_share=0.05)
     ),
     "random_1": Case("One random fault a baseline epoch", CHAINS, 3.0, 1.5, set_random_faults(1)),
+    "sparse_outages": Case("15% of the satellites are down", ["sparse"], 3.0, 1.5, set_outages),
+    "announced": Case(
+        "15% are absent from the contact plan", CHAINS, math.inf, math.inf, write_announced_outages
+    ),
+    "rings_outages": Case(
+        "15% are down, over the same announced", ["rings"], 1.5, 1.2, set_outages, "announced"
+    ),
 }
 
 

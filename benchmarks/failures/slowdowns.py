@@ -2,7 +2,7 @@
 
 from statistics import fmean
 
-from cases import CASES, MESHES, NO_FAULTS, Case, Run
+from cases import CASES, MESHES, NO_FAULTS, Case
 from measurement import Outcome, Results
 
 from orbital_rebalancer.experiments.statistics import compute_geometric_mean
@@ -47,12 +47,12 @@ def format_table(results: Results) -> str:
     for fleet in sorted(
         {run.fleet for run in results}, key=lambda name: (name not in MESHES, name)
     ):
-        seeds = [run.seed for run in results if run[:2] == (NO_FAULTS, fleet)]
         for name, case in {NO_FAULTS: None, **CASES}.items():
+            reference = case.reference if case else NO_FAULTS
             pairs = [
-                (results[run], results[run._replace(case=NO_FAULTS)])
-                for seed in seeds
-                if (run := Run(name, fleet, seed)) in results
+                (outcome, results[partner])
+                for run, outcome in results.items()
+                if run[:2] == (name, fleet) and (partner := run._replace(case=reference)) in results
             ]
             if outcomes := [outcome for outcome, _ in pairs]:
                 time_s = compute_geometric_mean([item.mission_time_s for item in outcomes]).value
