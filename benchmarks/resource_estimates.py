@@ -31,6 +31,19 @@ def measure_memory_bytes(launcher):
     return 1024 * (anonymous_kib + max(file_kib, max_file_kib))
 
 
+def measure_unnamed_bytes(launcher, directory):
+    """Return the size of the run's temporary files, which `du` cannot see."""
+    sizes = {}
+    with contextlib.suppress(psutil.Error):
+        for process in (launcher, *launcher.children(recursive=True)):
+            with contextlib.suppress(OSError):  # the process has ended, or closed a file
+                for path in Path(f"/proc/{process.pid}/fd").iterdir():
+                    target = str(path.readlink())
+                    if target.startswith(directory) and target.endswith(" (deleted)"):
+                        sizes[target] = 512 * path.stat().st_blocks
+    return sum(sizes.values())
+
+
 def measure_disk_bytes(path):
     return int(subprocess.run(["du", "-sB1", path], capture_output=True).stdout.split()[0])
 
@@ -45,7 +58,8 @@ def main():
             while run.poll() is None:
                 time.sleep(SAMPLE_INTERVAL_S)
                 peaks["memory"] = max(peaks["memory"], measure_memory_bytes(run))
-                peaks["disk"] = max(peaks["disk"], measure_disk_bytes(directory))
+                disk_bytes = measure_disk_bytes(directory) + measure_unnamed_bytes(run, directory)
+                peaks["disk"] = max(peaks["disk"], disk_bytes)
             summary = json.load(run.stdout)
         parts = {path.name: measure_disk_bytes(path) / 2**20 for path in Path(directory).iterdir()}
     result = {key: summary[key] for key in ("satellite_count", "round_count", "moved_tile_count")}

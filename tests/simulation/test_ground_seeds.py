@@ -3,7 +3,6 @@
 from collections import Counter
 from dataclasses import replace
 
-import numpy as np
 import pytest
 from msgspec import structs
 from support.orbit_jobs import wrap_function
@@ -16,7 +15,6 @@ from orbital_rebalancer.protocol.ground.ground_owner import GroundOwner
 from orbital_rebalancer.protocol.ground.version_store import VersionStore
 from orbital_rebalancer.protocol.satellite import state_machine as satellite
 from orbital_rebalancer.records.ground import RECORDS_NAME
-from orbital_rebalancer.records.tiles import list_id_runs
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.ground_simulator import (
     FIRST_RESTORING_SEED,
@@ -62,9 +60,7 @@ def train_before_handoff(patch):
 
     @wrap_function(patch, GroundOwner, "_list_trainable_tiles")
     def list_trainable_tiles(original, self, committed):
-        self._records |= self._received
-        arrived = list_id_runs(np.array(sorted(self._received), np.int64))
-        return merge_ranges(original(self, committed) + arrived)
+        return merge_ranges(original(self, committed) + self._received)
 
 
 def undercharge_samples(patch):

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any
 
+from orbital_rebalancer.base.spill import Block, SpillBuffer
 from orbital_rebalancer.execution.fault_schedule import Boundary
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
@@ -20,12 +21,16 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
     TickDone,
     Timeout,
+    is_tile_frame,
 )
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.storage.commit_log import CommitLog, read_payloads
 
 SatelliteEvent = Message | CallMessage | Timeout | Tick
+_Delivery = bytes | Block | Timeout | Tick
+MAX_QUEUED_TILE_BYTES = 2**25
+"""Further tiles in transit wait in a temporary file, if leader_config has a spill_directory."""
 
 
 class InProcessLoop(ABC):
@@ -36,7 +41,8 @@ class InProcessLoop(ABC):
         self.notifications: list[Notification] = []
         """The conflicts and delivery failures so far."""
         self._satellite_count = job.world.satellite_count
-        self._deliveries: deque[tuple[int, bytes | Timeout | Tick]] = deque()
+        self._deliveries: deque[tuple[int, _Delivery]] = deque()
+        self.spill_buffer = SpillBuffer(leader_config.spill_directory, MAX_QUEUED_TILE_BYTES)
         self._begun_plans: set[tuple[int, int]] = set()
 
     @abstractmethod
@@ -130,6 +136,8 @@ class InProcessLoop(ABC):
         endpoint, delivery = self._deliveries.popleft()
         if endpoint in self._executor.down_satellites:
             return
+        if isinstance(delivery, Block):
+            delivery = bytes(delivery.read_all())
         if not isinstance(delivery, bytes):
             self._deliver_event(endpoint, delivery)
         elif endpoint < self._satellite_count:
@@ -142,9 +150,10 @@ class InProcessLoop(ABC):
         return message
 
     def send_frame(self, endpoint: int, frame: bytes) -> None:
-        self._enqueue_delivery(endpoint, frame)
+        delivery = self.spill_buffer.add_block(frame) if is_tile_frame(frame) else frame
+        self._enqueue_delivery(endpoint, delivery)
 
-    def _enqueue_delivery(self, endpoint: int, delivery: bytes | Timeout | Tick) -> None:
+    def _enqueue_delivery(self, endpoint: int, delivery: _Delivery) -> None:
         """If the leader awaits nothing, the queue outlasts the attempt, and possibly the outage."""
         if endpoint not in self._executor.down_satellites:
             self._deliveries.append((endpoint, delivery))

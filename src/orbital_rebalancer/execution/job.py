@@ -279,7 +279,7 @@ class Job:
         """With which a satellite relays parcels, stands by and leads."""
         return self.build_leader_config(0)
 
-    def build_leader_config(self, slot: int) -> LeaderConfig:
+    def build_leader_config(self, slot: int, spill_directory: Path | None = None) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""
         genesis = Genesis(
             format_version=FORMAT_VERSION,
@@ -309,6 +309,7 @@ class Job:
             ),
             trained_model=self.trainer.model,
             slot=slot,
+            spill_directory=spill_directory,
             energy=self.world.energy,
             planner=self.planner,
             build_restoration_planner=self.build_restoration_planner,

@@ -284,6 +284,12 @@ MESSAGE_DECODER: msgspec.msgpack.Decoder[Message | CallMessage] = build_decoder(
 SATELLITE_PROCESS_DECODER: msgspec.msgpack.Decoder[Message | CallMessage | StepHint] = (
     build_decoder(Message | CallMessage | StepHint)
 )
+_TILE_CHUNK_TAG = encode(TileChunk.__struct_config__.tag)
+
+
+def is_tile_frame(frame: bytes | bytearray) -> bool:
+    """Whether frame encodes a TileChunk. The tag follows the one byte of the array's header."""
+    return frame.startswith(_TILE_CHUNK_TAG, 1)
 
 
 class DeliveryFailure(msgspec.Struct, frozen=True, tag=True):

@@ -57,7 +57,8 @@ def _may_other_host_have(log: "EtcdLog", stopped_log: StoppedLog, names: list[st
 
 
 def _recover_leader(job: Job, log: StoppedLog, may_train: bool) -> None:
-    leader, store = Leader(job.build_leader_config(0), 0), TensorStore(log.directory.tensors)
+    leader = Leader(job.build_leader_config(0, log.directory.root), 0)
+    store = TensorStore(log.directory.tensors)
     absent_names: list[str] = []
 
     def load_file(effect: Effect) -> bytes | None:

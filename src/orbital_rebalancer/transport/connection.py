@@ -23,6 +23,8 @@ MAX_COPIED_FRAME_BYTES = 2**19
 """Copying a larger frame behind the bytes before it takes longer than a second write."""
 READ_BYTES = 2**16
 """One read takes several small frames. It exceeds a TLS record, so it leaves none half read."""
+MAX_BURST_BYTES = 2**19
+"""After this many bytes of one connection, its frames are handled before more are read."""
 MAX_PENDING_HANDSHAKE_COUNT = 128
 """Beyond this, the oldest accepted connection that has not sent its token is closed."""
 
@@ -148,6 +150,7 @@ class Connection:
         self._incoming, self._incoming_count, self._is_frame = bytearray(byte_count), 0, is_frame
 
     def _read_frames(self) -> None:
+        burst_byte_count = 0
         while self._is_established:
             is_large = len(self._incoming) - self._incoming_count >= READ_BYTES
             try:
@@ -167,7 +170,8 @@ class Connection:
                 self.abort()
                 return
             self._add_incoming(memoryview(data))
-            if not is_large and count < READ_BYTES:
+            burst_byte_count += count
+            if not is_large and (count < READ_BYTES or burst_byte_count >= MAX_BURST_BYTES):
                 return  # the poller calls again if more has arrived
 
     def _add_incoming(self, data: memoryview) -> None:

@@ -8,6 +8,8 @@ from orbital_rebalancer.transport.poller import Poller
 MAX_IDLE_LINK_COUNT = 16
 WINDOW_BYTES = 2**25
 """While more than this is unsent to a running peer, its sender waits."""
+TILE_WINDOW_BYTES = 2**20
+"""The same for a satellite's tiles, which can fill every link of a fleet at once."""
 
 
 class OutboundLinks:
@@ -40,10 +42,11 @@ class OutboundLinks:
     def has_unsent_bytes(self) -> bool:
         return any(connection.unsent_byte_count for connection in self._connections.values())
 
-    def is_congested(self, endpoint: int) -> bool:
+    def is_congested(self, endpoint: int, has_tiles: bool = False) -> bool:
         """Whether the sender should wait before it queues another frame for endpoint."""
         connection = self._connections.get(endpoint)
-        if connection is None or connection.unsent_byte_count <= WINDOW_BYTES:
+        window_bytes = min(WINDOW_BYTES, TILE_WINDOW_BYTES) if has_tiles else WINDOW_BYTES
+        if connection is None or connection.unsent_byte_count <= window_bytes:
             return False
         return self._get_exclusion_count(endpoint) == self._exclusion_counts.get(endpoint, 0)
 

@@ -1,9 +1,10 @@
 """The ground's tiles: it receives them, stores them before their handoff (P1), and trains (P3).
 
-Between epochs, the memory equals the files that the committed state names. So every coordinator
-continues from the log alone, and a rewound epoch has the same result.
+Between epochs, its own copy equals the files that the committed state names. So every
+coordinator continues from the log alone, and a rewound epoch has the same result.
 """
 
+import contextlib
 import math
 from collections.abc import Callable
 from typing import Any
@@ -18,6 +19,7 @@ from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, run_effects
+from orbital_rebalancer.protocol.ground.record_table import RecordTable
 from orbital_rebalancer.protocol.ground.version_store import VersionStore
 from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import NodeReport, Tag, TileChunk
@@ -60,20 +62,16 @@ def _list_tile_ids(ranges: Ranges) -> IntArray:
     return expand_ranges(firsts, stops - firsts)
 
 
-def _unpack_records(tensors: NamedTensors) -> dict[int, ByteArray]:
-    return dict(zip(tensors[TILE_IDS_NAME].tolist(), tensors[RECORDS_NAME], strict=True))
-
-
 class GroundOwner:
     """One term's view. For an epoch: start_epoch, receive_chunk, train_round, store_tiles."""
 
     def __init__(self, config: LeaderConfig, server: VersionStore) -> None:
         self._config, self._server = config, server
         self._node = len(config.genesis.levels_wh)
-        self._records: dict[int, ByteArray] = {}
-        """By id, of the owned tiles."""
-        self._received: dict[int, ByteArray] = {}
-        """Of the complete tiles that await their handoff."""
+        self._records = RecordTable(config.genesis.record_byte_count, config.spill_directory)
+        """Of the owned tiles, and of those in _received."""
+        self._received: Ranges = []
+        """The complete tiles that await their handoff."""
         self._lost_files: list[str] = []
         """Those whose tiles are in no file and not in _records."""
         self._buffer = TransferBuffer()
@@ -89,7 +87,7 @@ class GroundOwner:
             if data is None:
                 self._lost_files.append(name)
             else:
-                self._records.update(_unpack_records(decode_tensors(data)))
+                self._add_records(decode_tensors(data))
         if not (name := committed.ground_buffer_file):
             return
         if (data := (yield LoadTensors(name))) is None:
@@ -99,7 +97,11 @@ class GroundOwner:
         tensors = decode_tensors(data)
         self._buffer = _BUFFER_DECODER.decode(tensors[_BUFFER_NAME].tobytes())
         self._client_state = select_prefix(tensors, _CLIENT_PREFIX)
-        self._received = _unpack_records(tensors)
+        self._received = list_id_runs(tensors[TILE_IDS_NAME])
+        self._add_records(tensors)
+
+    def _add_records(self, tensors: NamedTensors) -> None:
+        self._records.add_records(tensors[TILE_IDS_NAME], tensors[RECORDS_NAME])
 
     def require_tiles(self) -> None:
         """Raise InputError if recover_tiles has found no copy of a tile that rounds could draw."""
@@ -111,14 +113,15 @@ class GroundOwner:
             )
 
     def repair_files(self, committed: CommittedState) -> Effects[None]:
-        """Before the job ends: verify the files of committed, and rewrite lost ones from memory."""
+        """Before the job ends: verify the files of committed, and rewrite the lost ones."""
 
         def read_records(first: int, stop: int) -> ByteArray:
-            return np.stack([self._records[key] for key in range(first, stop)])
+            return self._records.read_records(np.arange(first, stop))
 
         for name, ranges in committed.get_ground_tiles().items():
             if name not in self._lost_files and not (yield LoadTensors(name, False)):
-                yield from self._rewrite_tiles(name, ranges, read_records)
+                with contextlib.suppress(OSError):  # Both copies are lost, as the summary says.
+                    yield from self._rewrite_tiles(name, ranges, read_records)
         if (name := committed.ground_buffer_file) and not (yield LoadTensors(name, False)):
             data = encode_tensors(self._pack_buffer())
             if is_intact(name, data):
@@ -162,7 +165,8 @@ class GroundOwner:
             case effects.StageTiles(first_id=first_id, records=records):
                 tile_ids = first_id + np.arange(len(records))
                 if is_intact := bool(verify_records(records, tile_ids).all()):
-                    self._received.update(zip(tile_ids.tolist(), records.copy(), strict=True))
+                    self._records.add_records(tile_ids, records.copy())
+                    self._received.append((first_id, first_id + len(records)))
                 return is_intact
             case effects.SyncTiles(buffer=buffer):
                 self._buffer = buffer or self._buffer
@@ -187,7 +191,7 @@ class GroundOwner:
         recipe = schedule.get_recipe()
         step = LocalStep(config.trained_model, recipe, broadcast, draw, self._client_state)
         ranges = step.draw_tiles(self._list_trainable_tiles(committed))
-        step.set_records(np.stack([self._records[key] for key in step.tile_ids.tolist()]))
+        step.set_records(self._records.read_records(step.tile_ids))
         try:
             result = step.compute_result(compute_update)
         except DivergenceError:
@@ -207,8 +211,7 @@ class GroundOwner:
         if not (is_downlink := targets >= self._node).any():
             return commit
         requests = ledger.build_receipt_requests()[is_downlink].tolist()
-        held = list_id_runs(np.array(sorted(self._received), np.int64))
-        receipts, _ = list_receipts(self._buffer, requests, held)
+        receipts, _ = list_receipts(self._buffer, requests, merge_ranges(self._received))
         reports = (
             NodeReport(station, 0, b"", [], 0, b"", 0, receipts, [])
             for station in np.unique(targets[is_downlink]).tolist()
@@ -231,22 +234,18 @@ class GroundOwner:
         is_own = ledger.find_transfers(commit.get_handoff_ids())["target"] >= self._node
         tile_ids = _list_tile_ids(commit.handoffs[is_own][["first", "stop"]].tolist())
         tiles = self._pack_records(tile_ids) if len(tile_ids) else {}
-        self._records.update((key, self._received[key]) for key in tile_ids.tolist())
         rows = ledger.apply_commit(commit).transfers.rows
         firsts = rows["settled_tile_count"] * FRAGMENT_COUNT
         buffer = drop_settled(buffer, np.column_stack((rows["id"], firsts, firsts)).tolist())
         self._buffer = TransferBuffer(buffer.received, buffer.partial_tiles)
-        pending_ids = _list_tile_ids([receipt[2:] for receipt in buffer.received])
-        self._received = {key: self._received[key] for key in pending_ids.tolist()}
+        self._received = [receipt[2:] for receipt in buffer.received]
         names = yield from self._server.store_ground_files(tiles, self._pack_buffer())
         return msgspec.structs.replace(commit, ground_files=GroundFiles(*names))
 
     def _pack_buffer(self) -> NamedTensors:
-        pending_ids = np.array(sorted(self._received), np.int64)
+        pending_ids = _list_tile_ids(self._received)
         state = add_prefix(self._client_state, _CLIENT_PREFIX) | self._pack_records(pending_ids)
         return state | {_BUFFER_NAME: np.frombuffer(encode(self._buffer), np.uint8)}
 
     def _pack_records(self, tile_ids: IntArray) -> NamedTensors:
-        records = np.array([self._received[key] for key in tile_ids.tolist()], np.uint8)
-        byte_count = self._config.genesis.record_byte_count
-        return {TILE_IDS_NAME: tile_ids, RECORDS_NAME: records.reshape(-1, byte_count)}
+        return {TILE_IDS_NAME: tile_ids, RECORDS_NAME: self._records.read_records(tile_ids)}

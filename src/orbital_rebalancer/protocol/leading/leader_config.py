@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from pathlib import Path
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -53,3 +54,5 @@ class LeaderConfig:
     """Of the true rate between two nodes. Only the time service reads them, to time the parcels."""
     start_evaluation: Callable[[Float32Array], PendingRecalls] | None = None
     """Like evaluate, in other processes. The version's files are written meanwhile."""
+    spill_directory: Path | None = None
+    """For the temporary file of the ground's tiles. Without one, they all stay in memory."""

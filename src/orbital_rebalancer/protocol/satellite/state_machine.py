@@ -1,10 +1,11 @@
 """The satellite's state machine."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
+from orbital_rebalancer.base.spill import Block, SpillBuffer
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
@@ -37,6 +39,7 @@ from orbital_rebalancer.protocol.effects import (
 )
 from orbital_rebalancer.protocol.leading.measured_rates import select_reported_rates
 from orbital_rebalancer.protocol.messages import (
+    MESSAGE_DECODER,
     Conflict,
     DeliveryFailure,
     HopTimeout,
@@ -91,6 +94,7 @@ from orbital_rebalancer.protocol.state.retention import (
 )
 from orbital_rebalancer.records.arrays import DISPATCH, HOP, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.captures import CaptureReport
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.recipe import Recipe
@@ -103,6 +107,8 @@ SHORTFALL_DIGITS = 9
 
 _IDLE_TILE_RELAY = TileRelay(RelayScope(0, Tag(0, 0, 0), 0, 0, 0, 0, 0), [], [], TransferBuffer())
 """Serves every plan without tiles. It has no stream, so no call changes it."""
+VERIFICATION_BLOCK_BYTES = 2**20
+"""The most that one read of _verify_tiles holds in memory."""
 
 
 def _join_parts(name: str, parts: list[ByteArray]) -> ByteArray:
@@ -138,6 +144,8 @@ class SatelliteConfig:
     share_array: Callable[[str, list[ByteArray]], ByteArray] = _join_parts
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
     camera: Camera | None = None
+    spill_buffer: SpillBuffer = field(default_factory=SpillBuffer)
+    """Holds the tiles that arrive before their plan."""
 
 
 @dataclass
@@ -223,8 +231,9 @@ class SatelliteMachine:
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
         self._tiles = ListedTiles.from_rows([], config)
-        self._early_events: list[StreamMessage | Timeout | Tick] = []
-        """Events of the one newest tag whose plan has not arrived."""
+        self._early_tag = self.tag
+        self._early_events: deque[StreamMessage | Timeout | Tick | Block] = deque()
+        """Of _early_tag, the newest tag whose plan has not arrived. A Block is a TileChunk."""
 
     @property
     def account(self) -> Account | None:
@@ -357,10 +366,12 @@ class SatelliteMachine:
         if is_plan_timeout or (isinstance(event, Timeout) and event.is_parent):
             self._advance_tag(event.tag)
             yield Notify(DeliveryFailure(event.tag, self._config.satellite, None))
-        elif not self._early_events or event.tag > self._early_events[0].tag:
-            self._early_events = [event]
-        elif event.tag == self._early_events[0].tag:
-            self._early_events.append(event)
+            return
+        if not self._early_events or event.tag > self._early_tag:
+            self._early_tag, self._early_events = event.tag, deque()
+        if event.tag == self._early_tag:
+            add_block, has_tiles = self._config.spill_buffer.add_block, isinstance(event, TileChunk)
+            self._early_events.append(add_block(encode(event)) if has_tiles else event)
 
     def _find_conflict(self, plan: PlanMessage) -> str | None:
         term = max(self.tag.term, self._account.term if self._account else 0)
@@ -418,11 +429,12 @@ class SatelliteMachine:
         self.tag, self._execution, self._unplanned_relay = tag, None, None
 
     def _replay_early_events(self) -> Effects[None]:
-        if self._early_events and self._early_events[0].tag <= self.tag:
-            events, self._early_events = self._early_events, []
-            for event in events:
-                if event.tag == self.tag:
-                    yield from self._dispatch_event(event)
+        if self._early_events and self._early_tag <= self.tag:
+            tag, events, self._early_events = self._early_tag, self._early_events, deque()
+            while events and tag == self.tag:
+                if isinstance(event := events.popleft(), Block):
+                    event = cast(TileChunk, MESSAGE_DECODER.decode(event.read_all()))
+                yield from self._dispatch_event(event)
 
     def _list_earlier_reservations(self) -> list[Reservation]:
         reservations = self._account.reservations if self._account else []
@@ -640,8 +652,10 @@ class SatelliteMachine:
     def _verify_tiles(self, ranges: Ranges, time_s: float) -> Effects[None]:
         """Read the tiles in ranges again, since the next report releases their other copies."""
         if ranges:
-            for bounds in intersect_ranges(ranges, (yield GetHeldRanges())):
-                yield ReadTiles([bounds], time_s)
+            step = max(VERIFICATION_BLOCK_BYTES // self._config.record_byte_count, 1)
+            for first, stop in intersect_ranges(ranges, (yield GetHeldRanges())):
+                for start in range(first, stop, step):
+                    yield ReadTiles([(start, min(start + step, stop))], time_s)
             yield VerifyDisk(time_s)  # an open descriptor still reads a deleted file
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:

@@ -57,7 +57,7 @@ class _Satellite(SatelliteNode):
         self.send_frame, self.send_notification = loop.send_frame, loop.send_notification
         self.build_leader_config = lambda: loop.leader_config
         self._batch, self._gauge_path = loop.sync_batch, loop.gauge_path
-        super().__init__(loop.host, satellite, loop.history)
+        super().__init__(loop.host, satellite, loop.history, loop.spill_buffer)
         self._start_machine(loop.contacts.read_row, is_fresh)
         self._disk.MAX_OPEN_FILE_COUNT = count_open_files(loop.job.world.satellite_count)
 
@@ -87,7 +87,7 @@ class InProcessHost(InProcessLoop):
         job, directory = host.job, host.directory
         self.sync_batch, self.gauge_path = SyncBatch(), directory.root / GAUGE_FILE_NAME
         log = BatchingLog(directory.commit_log, host.history_path, self.sync_batch)
-        super().__init__(job, log, job.build_leader_config(0))
+        super().__init__(job, log, job.build_leader_config(0, directory.root))
         self.host, self._on_progress = host, on_progress
         self.history = HistoryWriter(host.history_path)
         self.contacts = ContactFile(directory)

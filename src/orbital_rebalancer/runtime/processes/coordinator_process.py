@@ -69,7 +69,7 @@ class CoordinatorProcess:
         self._control = control
         endpoint = topology.satellite_count + slot
         self._waits = WaitTracker(host.counters, endpoint, settings.stall_timeout_s)
-        self._config = host.job.build_leader_config(slot)
+        self._config = host.job.build_leader_config(slot, host.directory.root)
         if (workers := host.workers) is not None:
             self._config = replace(
                 self._config, evaluate=workers.evaluate, start_evaluation=workers.start_evaluation

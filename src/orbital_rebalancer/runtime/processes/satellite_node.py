@@ -10,6 +10,7 @@ from typing import cast
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.spill import SpillBuffer
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteEnvironment, SatelliteExecutor
 from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
@@ -42,7 +43,10 @@ class SatelliteNode:
 
     SYNCS_GAUGE = True
 
-    def __init__(self, host: Host, satellite: int, history: HistoryWriter) -> None:
+    def __init__(
+        self, host: Host, satellite: int, history: HistoryWriter, spill_buffer: SpillBuffer
+    ) -> None:
+        self._spill_buffer = spill_buffer
         self._host, self._satellite, self._history = host, satellite, history
         self.record_event = history.record
         self._has_disk_error = False
@@ -69,6 +73,7 @@ class SatelliteNode:
         config = replace(
             job.build_satellite_config(satellite, read_contact, read_faults, capture_log),
             read_stale_releases=StaleReleaseFile(host.stale_releases_path).read_tiles,
+            spill_buffer=self._spill_buffer,
         )
         state = recover_saved_state(self._store, read_volatile_state(host.directory, satellite))
         machine = build_satellite_machine(self._adapt_config(config), state.account)

@@ -14,6 +14,7 @@ import msgspec
 
 from orbital_rebalancer.base.checksums import strip_checksum
 from orbital_rebalancer.base.scratch import trim_heap
+from orbital_rebalancer.base.spill import Block, SpillBuffer
 from orbital_rebalancer.protocol.messages import (
     SATELLITE_PROCESS_DECODER,
     CallMessage,
@@ -24,6 +25,7 @@ from orbital_rebalancer.protocol.messages import (
     Tag,
     Tick,
     Timeout,
+    is_tile_frame,
 )
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
@@ -47,6 +49,8 @@ CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
 SEND_WAIT_S = 0.5
 """The same for the pieces of a large model that are still to be forwarded."""
+MAX_PENDING_TILE_BYTES = 2**21
+"""Further tiles that a satellite has read and cannot handle yet wait in a temporary file."""
 
 _CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
 _FAULT_DECODER = msgspec.msgpack.Decoder(ArmedFaults)
@@ -57,7 +61,8 @@ class SatelliteProcess(SatelliteNode):
 
     def __init__(self, host: Host, satellite: int, control: socket.socket, is_fresh: bool) -> None:
         job, topology = host.job, host.topology
-        super().__init__(host, satellite, HistoryWriter(host.history_path))
+        spill_buffer = SpillBuffer(host.directory.root, MAX_PENDING_TILE_BYTES)
+        super().__init__(host, satellite, HistoryWriter(host.history_path), spill_buffer)
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
         self.build_leader_config = lambda: job.role_config
@@ -165,9 +170,9 @@ class SatelliteProcess(SatelliteNode):
         Meanwhile this satellite reads, so two that wait for each other both go on. The wait has no
         timeout: the launcher restarts a hung peer, and its probes wake this satellite.
         """
-        if self._links.is_congested(endpoint):
+        if self._links.is_congested(endpoint, has_tiles := is_tile_frame(frame)):
             self._flush_buffers()
-            while self._links.is_congested(endpoint) and not self._is_down(endpoint):
+            while self._links.is_congested(endpoint, has_tiles) and not self._is_down(endpoint):
                 self._poller.dispatch_events(None)
         self._links.queue_frame(endpoint, frame)
 
@@ -197,7 +202,13 @@ class SatelliteProcess(SatelliteNode):
             self.verify_store()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        self._defer_call(self._handle_message, SATELLITE_PROCESS_DECODER.decode(frame))
+        if is_tile_frame(frame):
+            self._defer_call(self._handle_tile_frame, self._spill_buffer.add_block(frame))
+        else:
+            self._defer_call(self._handle_message, SATELLITE_PROCESS_DECODER.decode(frame))
+
+    def _handle_tile_frame(self, frame: Block) -> None:
+        self._handle_message(SATELLITE_PROCESS_DECODER.decode(frame.read_all()))
 
     def _handle_message(self, message: Message | CallMessage | StepHint) -> None:
         if isinstance(message, StepHint):
