@@ -39,7 +39,7 @@ that train on the ground, the owner had no tile left to lose. The runs found thr
 | Return the lease at every loss | It [doubled the time to the target](bugs/new-lease-precedes-restoration.md) of jobs that did not need the tiles. A job with a target therefore waits for half of its horizon. |
 | Only a restoration that takes a tenth of the time so far | The rule until now. A longer one never happened, and the job exited 4. |
 | Restore at the last possible time | It costs the same time as at once, and the training never gets the tiles. |
-| **Restore at once, if the uplink fits before the horizon and takes at most half of it** | Chosen. The epoch ends with its last transfer. After a return that restores nothing, the leader waits for half of the remaining time. |
+| **Restore at once, as far as the uplink fits before the horizon, if it takes at most half of it** | Chosen. The epoch ends with its last transfer. After a return that restores nothing, the leader waits for half of the remaining time. |
 
 A restoration of 78 s in a job of 600 s cost 3 of 21 rounds. The test accuracy was 0.556, against 0.596 with a fast uplink, on one seed.
 
@@ -47,6 +47,7 @@ A restoration of 78 s in a job of 600 s cost 3 of 21 rounds. The test accuracy w
 
 - The epoch did not end with its last transfer [if a shorter one had fewer hops](bugs/restoration-idles-until-horizon.md).
 - The rule for half of the horizon [cost a job its target](bugs/restoration-forfeits-target.md). A job now keeps waiting while the trend of its accuracy meets the target.
+- That trend [postponed the restoration until it no longer fitted](bugs/restoration-postponed-too-long.md). A job now waits only while the later uplinks can carry the tiles.
 - The restoration after a plateau [drew new random faults](bugs/plateau-restoration-draws-faults.md).
 
 ## What remains

@@ -15,7 +15,7 @@
 **Fix.** `should_postpone_restoration` also holds in the second half of the horizon, while that line meets the target. It applies under a lease and while the ground trains. If only
 `training.target_class_recall` is unmet, the job restores as before, since the recall may need the tiles.
 
-**Cost.** The job reaches its target at 241 s again, and then restores all 100 tiles. The trend is an estimate: a job that narrowly misses its target can begin too late to restore its tiles,
+**Cost.** The job reaches its target at 241 s again, and then restores all 100 tiles. The trend is an estimate: a job that narrowly misses its target [could begin too late](restoration-postponed-too-long.md) to restore its tiles,
 and one whose accuracy jumps after a flat stretch can still be interrupted.
 
 **Test.** `test_restoration_does_not_forfeit_a_target_in_the_second_half_of_the_horizon` in `tests/runs/test_restoration_between_leases.py`.

@@ -57,3 +57,11 @@ def test_restoration_does_not_forfeit_a_target_in_the_second_half_of_the_horizon
     assert result.summary["lost_tile_count"] == 100
     assert result.reached_target
     assert result.summary["mission_time_s"] > 370 / 2
+
+
+def test_target_shortly_before_the_horizon_leaves_time_for_the_restoration(tmp_path):
+    """The target is reached at 241 s. The owner must answer a poll before its uplink."""
+    settings = {"training.target_accuracy": 0.6, "training.horizon_s": 280}
+    result = run_walker_job(tmp_path, "sat3", settings | {"ground.uplink_rate_bps": 5e8})
+    assert result.reached_target
+    assert result.summary["restored_tile_count"] == 100

@@ -369,7 +369,7 @@ class Planner:
         if not count:
             state.requested_tile_count = state.next_request_s = UNSET
             return False
-        if should_postpone_restoration(self._training, snapshot):
+        if should_postpone_restoration(self.scenario, self.world, snapshot):
             return False
         if count == state.requested_tile_count and time_s < (state.next_request_s or 0.0):
             return False
@@ -387,7 +387,7 @@ class Planner:
         if snapshot.missing_counts.any() and lease.successor is not None:
             planner = RestorationPlanner(self.scenario, self.world, None)
             max_wh = self.redistributor.compute_restoration_budget(snapshot, state)
-            return planner.add_to_lease(snapshot, lease, max_wh)
+            return planner.add_to_lease(snapshot, lease, max_wh, bool(state.requested_tile_count))
         return lease
 
     def _schedule_work(

@@ -40,6 +40,14 @@ MAX_POSTPONED_SHARE = 0.5
 """Of training.horizon_s. A job that has not reached its target by then may never do so."""
 MIN_TREND_VERSION_COUNT = 2
 """A line through fewer accuracies is undefined."""
+RESTORATION_DELAY_VERSION_COUNT = 2
+"""A postponed restoration waits for this round, and for the one that returns the lease."""
+MIN_CAPACITY_RATIO = 1.5
+"""A restoration is postponed only if the later uplinks can carry this multiple of its tiles."""
+CAPACITY_WINDOW_S, CAPACITY_SLOT_COUNT = 600.0, 30
+"""The later contacts are summed in such windows, so that a dense network needs only the first."""
+MAX_POLL_SHARE = 0.1
+"""Of the time up to the horizon. An owner that may be under a lease is polled before its uplink."""
 MAX_LEASE_DELAY_SHARE = 0.1
 """Of the mission time so far. The job may not need the tiles that delay its next lease."""
 MAX_UPLINK_SHARE = 0.5
@@ -55,11 +63,47 @@ def may_postpone_restoration(training: TrainingSettings, time_s: float) -> bool:
     return not training.has_fixed_duration and time_s < MAX_POSTPONED_SHARE * training.horizon_s
 
 
-def should_postpone_restoration(training: TrainingSettings, snapshot: PlannerInput) -> bool:
-    """Return whether the job still expects its target, which an interruption could forfeit."""
+def should_postpone_restoration(
+    scenario: Scenario,
+    world: World,
+    snapshot: PlannerInput,
+    delay_s: float = 0.0,
+    time_share: float = 1.0,
+) -> bool:
+    """Return whether the job still expects its target, and can restore its tiles later.
+
+    The caller may not decide again for delay_s, and gives a restoration time_share of the time.
+    """
+    training = scenario.training
     if may_postpone_restoration(training, snapshot.time_s):
         return True
-    return not training.has_fixed_duration and _predicts_target(training, snapshot)
+    if training.has_fixed_duration or not _predicts_target(training, snapshot):
+        return False
+    return _can_restore_later(scenario, world, snapshot, delay_s, time_share)
+
+
+def _can_restore_later(
+    scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
+) -> bool:
+    """Return whether the missing tiles fit into the uplinks between a later round and the horizon.
+
+    Each responsive owner needs the capacity for all tiles, since the owners may share their links.
+    """
+    counts = snapshot.missing_counts.sum(1) * ~snapshot.silent
+    remaining_bits = MIN_CAPACITY_RATIO * 8 * scenario.data.tile_bytes * counts.sum() * (counts > 0)
+    version_s = snapshot.time_s / len(snapshot.accuracies)
+    start_s = snapshot.time_s + delay_s + RESTORATION_DELAY_VERSION_COUNT * version_s + MIN_WAIT_S
+    end_s = min(scenario.training.horizon_s, world.contacts.end_s)
+    while remaining_bits.max() > 0 and start_s < end_s:
+        span_s, later = min(CAPACITY_WINDOW_S, end_s - start_s), replace(snapshot, time_s=start_s)
+        timeline = build_timeline(world, later, span_s, CAPACITY_SLOT_COUNT, is_lasting=True)
+        ground_bps = timeline.compute_ground_rates()
+        rates_bps = np.minimum(ground_bps, timeline.uplink_bps + timeline.mesh_bps)
+        if snapshot.leader is not None:  # It returns its lease only while it reaches a station.
+            rates_bps *= ground_bps[:, [snapshot.leader]] > 0
+        remaining_bits -= time_share * np.diff(timeline.bounds_s) @ rates_bps
+        start_s += CAPACITY_WINDOW_S
+    return bool(remaining_bits.max() <= 0)
 
 
 def _predicts_target(training: TrainingSettings, snapshot: PlannerInput) -> bool:
@@ -137,13 +181,19 @@ class RestorationPlanner:
             return replace(schedule, planner_state=snapshot.planner_state)
         return replace(schedule, is_restoration=True)
 
-    def add_to_lease(self, snapshot: PlannerInput, lease: Schedule, max_wh: float) -> Schedule:
+    def add_to_lease(
+        self, snapshot: PlannerInput, lease: Schedule, max_wh: float, is_requested: bool
+    ) -> Schedule:
         """Return the idle epoch lease with the restorations that may delay it, for at most max_wh.
 
-        No plan of a leader in orbit can restore tiles.
+        No plan of a leader in orbit can restore tiles. With is_requested, the last leader has
+        returned its lease for them.
         """
         lease_s = lease.deadline_s - lease.start_s
-        if (duration_s := self._find_lease_delay(snapshot, lease_s)) is None:
+        is_postponed = not is_requested and should_postpone_restoration(
+            self._scenario, self._world, snapshot
+        )
+        if (duration_s := self._find_lease_delay(snapshot, lease_s, is_postponed)) is None:
             return lease
         schedule, _ = self._schedule_shortest(snapshot, max(duration_s, lease_s), lease_s)
         if not len(schedule.transfers) or self._compute_energy(schedule) > max_wh:
@@ -153,20 +203,23 @@ class RestorationPlanner:
     def _compute_energy(self, schedule: Schedule) -> float:
         return compute_schedule_energy(self._world.energy, schedule)
 
-    def _find_lease_delay(self, snapshot: PlannerInput, lease_s: float) -> float | None:
-        """Return the time for restoring all tiles, or None if a lease may not wait that long."""
+    def _find_lease_delay(
+        self, snapshot: PlannerInput, lease_s: float, is_postponed: bool
+    ) -> float | None:
+        """Return the time for the tiles that fit, or None if a lease may not wait that long."""
         training, uplink_s = self._scenario.training, self._compute_uplink_s(snapshot)
         duration_s = MIN_WAIT_S + UPLINK_TIME_RATIO * uplink_s
         remaining_s = min(training.horizon_s, self._world.contacts.end_s) - snapshot.time_s
-        if should_postpone_restoration(training, snapshot):
+        if is_postponed:
             max_s = min(lease_s + MAX_LEASE_DELAY_SHARE * snapshot.time_s, remaining_s)
             return duration_s if duration_s <= max_s else None
-        max_uplink_s = min(remaining_s - MIN_WAIT_S, MAX_UPLINK_SHARE * training.horizon_s)
-        return min(duration_s, remaining_s) if uplink_s <= max_uplink_s else None
+        if remaining_s <= MIN_WAIT_S or uplink_s > MAX_UPLINK_SHARE * training.horizon_s:
+            return None
+        return min(duration_s, remaining_s)
 
     def can_restore_between_leases(self, snapshot: PlannerInput, max_wh: float) -> bool:
         """Whether add_to_lease would restore tiles soon, if the leader returned its lease now."""
-        if (duration_s := self._find_lease_delay(snapshot, 0.0)) is None:
+        if (duration_s := self._find_lease_delay(snapshot, 0.0, is_postponed=False)) is None:
             return False
         timeline = build_timeline(self._world, snapshot, MIN_EPOCH_S, 1)
         (has_ground,) = timeline.compute_ground_rates() > 0
@@ -229,4 +282,7 @@ class RestorationPlanner:
         if self._target_s is not None:  # a satellite may stay silent until the horizon
             backoff_s = min(BACKOFF_SHARE * (snapshot.time_s - self._target_s), MAX_WAIT_S)
             duration_s = max(duration_s, backoff_s)
-        return min(duration_s, scenario.training.horizon_s - snapshot.time_s)
+        remaining_s = scenario.training.horizon_s - snapshot.time_s
+        if snapshot.missing_counts[list(snapshot.possibly_leased)].any():
+            duration_s = min(duration_s, max(MAX_POLL_SHARE * remaining_s, MIN_WAIT_S))
+        return min(duration_s, remaining_s)

@@ -20,6 +20,7 @@ from support.orbit_scripts import extend_job, list_holders, list_station_rows, r
 from orbital_rebalancer.base.ranges import clip_ranges
 from orbital_rebalancer.execution.random_faults import draw_faults
 from orbital_rebalancer.planning import restoration_planner
+from orbital_rebalancer.planning.ground.choice import add_ground_site
 from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
 from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan
@@ -170,10 +171,11 @@ FIXED_DURATION = {"training.objective": "accuracy"}
 UNREACHED_TARGET = {"training.target_accuracy": 0.99}
 
 
-def run_with_wiped_disk(directory, settings, faults=()):
+def run_with_wiped_disk(directory, settings, faults=(), time_s=40):
     defaults = {"training.horizon_s": 300, "data.tile_bytes": 2e6, "planner.policy": "none"}
     job = build_mesh_job(directory, **defaults | settings)
-    cluster = build_cluster(job, [build_fault("wipe_disk", (1,), 40, 40), *faults], job.planner)
+    faults = [build_fault("wipe_disk", (1,), time_s, time_s), *faults]
+    cluster = build_cluster(job, faults, add_ground_site(job.planner))
     while cluster.run_step():
         pass
     assert get_violation_codes(cluster) == set()
@@ -217,6 +219,37 @@ def test_job_that_misses_its_target_restores_tiles_in_the_second_half_of_the_hor
     assert list_records(cluster, Finish)[0].status == "horizon"
     assert list_grant_times_s(cluster)[1] > 150
     assert_all_tiles_are_held(cluster)
+
+
+DOWNLINK = {"planner.policy": "downlink", "training.aggregator": "ground", "ground.tiles_per_s": 20}
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"data.tile_bytes": 1e8}, DOWNLINK | {"data.tile_bytes": 2e8}],
+    ids=["brief uplink", "uplink of 32 s", "training on the ground"],
+)
+def test_mispredicted_target_postpones_a_restoration_only_while_it_fits(
+    tmp_path, monkeypatch, settings
+):
+    monkeypatch.setattr(restoration_planner, "_predicts_target", lambda *_: True)
+    cluster = run_with_wiped_disk(tmp_path, UNREACHED_TARGET | settings)
+    assert list_records(cluster, Finish)[0].status == "horizon"
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    assert next(item for item in schedules if (item.transfers["target"] == 1).any()).start_s > 155
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+def test_ground_that_trains_collects_the_receipts_of_a_restoration(tmp_path):
+    """No downlink is busy after the uplinks, and none opens before the horizon."""
+    cluster = run_with_wiped_disk(tmp_path, UNREACHED_TARGET | DOWNLINK | {"data.tile_bytes": 2e8})
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+def test_late_loss_is_restored_in_part(tmp_path):
+    """All 40 tiles need 128 s on one uplink."""
+    cluster = run_with_wiped_disk(tmp_path, FIXED_DURATION | {"data.tile_bytes": 4e8}, time_s=240)
+    assert 0 < cluster.leader.committed.restorable_counts.sum() < 40
 
 
 def test_plateau_under_a_lease_is_followed_by_the_restoration(tmp_path, monkeypatch):

@@ -44,6 +44,8 @@ POLL_INTERVAL_S = 600.0
 """A plan goes to every satellite in reach this often, to learn of captures or of lost tiles."""
 MIN_POLL_COUNT = 10
 """A shorter job polls this many times per horizon, so that it can restore tiles in time."""
+RESTORATION_SHARE = 0.5
+"""Epochs with uplinks take at most this share of the time."""
 MIN_AWAITED_SHARE = 0.01
 """An idle epoch lasts until the ground's tiles have grown by this share."""
 
@@ -72,15 +74,16 @@ class GroundPlanner:
         self.rounds = RoundScheduler(scenario, profile)
         self._downlinks = DownlinkScheduler(scenario, world)
 
-    def _needs_loss_reports(self, time_s: float) -> bool:
+    def _needs_loss_reports(self, snapshot: PlannerInput) -> bool:
         """Return whether the job polls for lost tiles, since it may not do so after a target."""
         scenario, training = self.scenario, self.scenario.training
         may_lose_tiles = training.has_fixed_duration or scenario.faults.has_faults
-        is_postponed = may_postpone_restoration(training, time_s)
+        may_lose_tiles = may_lose_tiles or bool(snapshot.missing_counts.any())
+        is_postponed = may_postpone_restoration(training, snapshot.time_s)
         return scenario.ground.archive and may_lose_tiles and not is_postponed
 
-    def _choose_poll_interval(self, time_s: float) -> float:
-        if not self._needs_loss_reports(time_s):
+    def _choose_poll_interval(self, snapshot: PlannerInput) -> float:
+        if not self._needs_loss_reports(snapshot):
             return POLL_INTERVAL_S
         interval_s = self.scenario.training.horizon_s / MIN_POLL_COUNT
         return min(max(interval_s, MIN_RETRY_S), POLL_INTERVAL_S)
@@ -139,17 +142,19 @@ class GroundPlanner:
             backlog_count = max(round(MAX_BACKLOG_RATIO * balanced_count), MIN_BACKLOG_COUNT)
             max_count = min(max_count, backlog_count)
         max_count = math.ceil(max_count / len(intact_counts))
-        poll_s = self._choose_poll_interval(time_s)
-        polls_all = self._needs_loss_reports(time_s) or snapshot.captures is not None
+        poll_s = self._choose_poll_interval(snapshot)
+        polls_all = self._needs_loss_reports(snapshot) or snapshot.captures is not None
         polls_all = polls_all and time_s >= state.next_poll_s
         has_uplinks = (
             time_s >= state.next_restoration_s
             and bool(snapshot.missing_counts[~snapshot.silent].any())
-            and not should_postpone_restoration(self.scenario.training, snapshot)
+            and not should_postpone_restoration(
+                self.scenario, self.world, snapshot, poll_s, RESTORATION_SHARE
+            )
         )
         schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
-        if schedule is not None and has_uplinks:  # Such epochs take at most half of the time.
-            state.next_restoration_s = 2 * schedule.deadline_s - time_s
+        if schedule is not None and has_uplinks:
+            state.next_restoration_s = time_s + (schedule.deadline_s - time_s) / RESTORATION_SHARE
         later, retry_s = snapshot, math.inf
         if schedule is not None:
             transfers = add_scheduled_transfers(snapshot.open_transfers, schedule, snapshot.epoch)
@@ -164,6 +169,8 @@ class GroundPlanner:
         if count_class_tiles(later).max() >= max_count:
             pause_s = min(SUPPLIED_PAUSE_SHARE * time_s, MAX_SUPPLIED_PAUSE_S)
             state.next_plan_s = max(state.next_plan_s, time_s + pause_s)
+        if schedule is not None and (schedule.transfers["source"] >= len(snapshot.silent)).any():
+            state.next_plan_s = state.next_poll_s = schedule.deadline_s  # for the receipts
         if schedule is None or len(schedule.transfers):
             return schedule
         has_doubts = snapshot.silent.any() or snapshot.unconfirmed or snapshot.failed_links
