@@ -1,5 +1,6 @@
 """Sources that this machine cannot read or hold are refused once, with the cause."""
 
+import operator
 import pwd
 import resource
 import tracemalloc
@@ -8,10 +9,11 @@ import zipfile
 import numpy as np
 import psutil
 import pytest
+from support.allocations import measure_peak_bytes
 from support.cgroups import emulate_cgroup
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.datasets import large_arrays
+from orbital_rebalancer.datasets import large_arrays, source_function
 from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE, get_cache_directory
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.sources import open_source
@@ -19,6 +21,14 @@ from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.transport.credentials import load_local_secret
 
 LIMIT_BYTES = 2**29
+SCENE_SOURCE = """
+import numpy as np
+
+def load_images():
+    scene = np.broadcast_to(np.uint8(0), (8200, 8200, 1))
+    yield dict(image=scene, label="a")
+    yield dict(image=scene[:8, :8], label="b")
+"""
 
 
 def write_relabelled_zip(path, names, attribute, value):
@@ -101,3 +111,32 @@ def test_user_without_a_home_directory_gets_a_remedy(tmp_path, monkeypatch, func
     with pytest.raises(InputError, match=f"no home directory.*{variable}"):
         function()
     assert not list(tmp_path.iterdir())
+
+
+def test_oversized_item_is_refused_without_a_copy(tmp_path, monkeypatch):
+    (tmp_path / "oversized_scenes.py").write_text(SCENE_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(source_function, "call_in_worker", operator.call)  # for tracemalloc
+    scenario = load_scenario(None, {"data.source": "oversized_scenes:load_images"})
+
+    def require_refusal():
+        with pytest.raises(InputError, match="item 0: 8200 x 8200 pixels is outside the limit"):
+            load_dataset(scenario)
+
+    assert measure_peak_bytes(require_refusal) < 8200**2 / 2
+
+
+@pytest.mark.parametrize(("save_arrays", "order"), [(np.savez, "F"), (np.savez_compressed, "C")])
+def test_npz_may_exceed_the_memory(tmp_path, monkeypatch, save_arrays, order):
+    images = np.random.default_rng(0).integers(0, 256, (60, 256, 256, 3), np.uint8)
+    path, limit_bytes = tmp_path / "images.npz", images.nbytes // 2
+    save_arrays(path, images=np.asarray(images, order=order), labels=np.arange(len(images)) % 2)
+    monkeypatch.setattr(large_arrays, "CHUNK_BYTES", 2**19)
+    emulate_cgroup(monkeypatch, tmp_path, {"memory.max": limit_bytes})
+
+    def compare_images():
+        with open_source(path, None) as listing:
+            for reader, image in zip(listing.readers, images, strict=True):
+                assert np.array_equal(reader.read_image().pixels, image)
+
+    assert measure_peak_bytes(compare_images) < limit_bytes

@@ -3,9 +3,11 @@ import zipfile
 
 import openpyxl
 import pytest
+from support.allocations import measure_peak_bytes
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.tables import read_table
+from orbital_rebalancer.scenario.workbook import read_sheets
 
 CALCULATED = {'fullCalcOnLoad="1"': ""}
 
@@ -95,3 +97,17 @@ def test_second_sheet_that_may_be_the_table_is_ambiguous(tmp_path, row):
     workbook.save(path := tmp_path / "a.xlsx")
     with pytest.raises(InputError, match="the sheets 'Sheet', 'Other'"):
         read_table(path, ["satellite"])
+
+
+def test_formatted_column_of_a_workbook_needs_no_memory(tmp_path):
+    """Each row that has a format in the last column takes 128 KiB."""
+    peaks_bytes = []
+    for row_count in (1, 1, 64):  # The first call also imports modules.
+        workbook = openpyxl.Workbook()
+        workbook.active.append(["time_s", "kind", "target", "duration_s"])
+        workbook.active.append([10, "crash", "sat3", 20])
+        for row in range(3, 3 + row_count):
+            workbook.active.cell(row, 16_384).number_format = "0.00"
+        workbook.save(path := tmp_path / f"faults-{len(peaks_bytes)}.xlsx")
+        peaks_bytes.append(measure_peak_bytes(read_sheets, path))
+    assert peaks_bytes[2] < peaks_bytes[1] + 2**21

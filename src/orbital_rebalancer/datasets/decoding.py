@@ -218,7 +218,11 @@ def _decode_jpeg_2000(content: bytes) -> SourceImage:
 
 
 def _decode_npy(content: bytes) -> SourceImage:
-    pixels = np.load(io.BytesIO(content), allow_pickle=False)
+    return SourceImage(arrange_axes(np.load(io.BytesIO(content), allow_pickle=False)))
+
+
+def arrange_axes(pixels: Pixels) -> Pixels:
+    """Return a view of (row, column, band). Raise ValueError if the image exceeds a limit."""
     if pixels.ndim == 4 and len(pixels) == 1:  # a batch of one image
         pixels = pixels[0]
     if pixels.ndim not in (2, 3):
@@ -227,7 +231,7 @@ def _decode_npy(content: bytes) -> SourceImage:
         pixels = np.moveaxis(pixels, find_band_axis(pixels.shape), 2)
     pixels = np.atleast_3d(pixels)
     check_image_shape(pixels.shape, pixels.itemsize)
-    return SourceImage(pixels)
+    return pixels
 
 
 def _decode_tiff(

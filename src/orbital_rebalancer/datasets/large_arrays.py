@@ -4,7 +4,7 @@ import math
 import os
 import tempfile
 from collections.abc import Callable
-from typing import Any
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -53,9 +53,26 @@ def map_images(
     for first in range(0, len(indices), step):
         results[first : first + step] = function(images[indices[first : first + step]])
     verify_array(images)
-    if (mapping := find_mapping(results)) is not None:
-        mapping.record_digests(f"A temporary file in {get_cache_directory()}")
+    _record_digests(results)
     return results
+
+
+def _record_digests(array: NDArray[Any]) -> None:
+    if (mapping := find_mapping(array)) is not None:
+        mapping.record_digests(f"A temporary file in {get_cache_directory()}")
+
+
+def read_array(file: IO[bytes], shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Read the elements in C order into allocate_array. Raise EOFError if file is too short."""
+    array = allocate_array(shape, dtype)
+    content = array.reshape(-1).view(np.uint8)
+    for first in range(0, len(content), CHUNK_BYTES):
+        chunk = content[first : first + CHUNK_BYTES]
+        if len(data := file.read(len(chunk))) < len(chunk):
+            raise EOFError(f"an array ends after {first + len(data):,} of {len(content):,} bytes")
+        chunk[:] = np.frombuffer(data, np.uint8)
+    _record_digests(array)
+    return array
 
 
 class ArrayPool:

@@ -28,6 +28,7 @@ from orbital_rebalancer.base.torch_seeding import seed_torch
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.datasets.cache import lock_entry
 from orbital_rebalancer.datasets.decoding import (
+    arrange_axes,
     decode_with_sidecars,
     read_exif_orientation,
     read_image,
@@ -41,7 +42,7 @@ from orbital_rebalancer.datasets.image_manifest import (
     ManifestColumns,
     build_image_manifest,
 )
-from orbital_rebalancer.datasets.source_image import SourceImage
+from orbital_rebalancer.datasets.source_image import SourceImage, check_image_shape
 from orbital_rebalancer.datasets.sources import MAX_FILE_COUNT
 from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
 from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
@@ -160,6 +161,7 @@ def _encode_image(image: Any) -> dict[str, bytes]:
 
 
 def _encode_pillow_image(image: Image.Image) -> bytes:
+    check_image_shape((image.height, image.width, len(image.getbands())), 1)
     image.load()
     buffer, exif = io.BytesIO(), Image.Exif()
     if (orientation := read_exif_orientation(image)) in range(2, 9) and not is_format_8_reading():
@@ -169,7 +171,9 @@ def _encode_pillow_image(image: Image.Image) -> bytes:
 
 
 def _encode_array(array: Any) -> bytes:
-    np.save(buffer := io.BytesIO(), np.asarray(array), allow_pickle=False)
+    if not (pixels := np.asarray(array)).dtype.hasobject:  # np.save refuses the others.
+        arrange_axes(pixels)  # An image above the limits is refused before it is copied.
+    np.save(buffer := io.BytesIO(), pixels, allow_pickle=False)
     return buffer.getvalue()
 
 

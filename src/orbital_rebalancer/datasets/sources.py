@@ -1,5 +1,6 @@
 """Listing of labelled images in class directories, zip archives and NPZ files."""
 
+import math
 import os
 import posixpath
 import zipfile
@@ -9,15 +10,18 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path, PurePosixPath
+from typing import IO, Any
 
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.mapped_arrays import verify_array
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
 from orbital_rebalancer.datasets.image_manifest import ImageManifest, read_image_manifest
 from orbital_rebalancer.datasets.images import ImageReader
 from orbital_rebalancer.datasets.labels import find_unlabelled_marker
+from orbital_rebalancer.datasets.large_arrays import fits_in_memory, read_array
 from orbital_rebalancer.datasets.layout import find_classes, split_path, summarize_names
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
@@ -93,7 +97,10 @@ def _check_file_count(source: Path, file_count: int) -> None:
 def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]:
     """List a source's images. The readers work, in forked processes too, until the block exits."""
     if source.suffix.lower() == ".npz" and not source.is_dir():
-        yield _list_npz(source)
+        check_header = partial(_check_npz_images, source)
+        arrays = read_npz(source, ("images", "labels"), ["class_names"], check_header)
+        yield _list_npz(source, arrays)
+        verify_array(arrays["images"].ravel("K"))
     else:
         with _open_entries(source) as (names, read_entry):
             yield _label_entries(source, names, class_depth, read_entry)
@@ -209,6 +216,27 @@ def _label_entries(
     return ImageListing(readers, list(labels.values()), notices)
 
 
+def _read_npy_header(file: IO[bytes]) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    if np.lib.format.read_magic(file) == (1, 0):
+        return np.lib.format.read_array_header_1_0(file)
+    return np.lib.format.read_array_header_2_0(file)
+
+
+def _read_npz_member(archive: zipfile.ZipFile, name: str) -> Pixels:
+    """An array that does not fit into memory is unpacked to a temporary file, and mapped."""
+    with archive.open(name) as file:
+        shape, is_fortran_order, dtype = _read_npy_header(file)
+        byte_count = math.prod(shape) * dtype.itemsize
+        if byte_count > archive.getinfo(name).file_size and not dtype.hasobject:
+            raise EOFError(f"{name} is too short for its shape {shape}")
+        if dtype.hasobject or fits_in_memory(byte_count):
+            file.seek(0)
+            return np.lib.format.read_array(file, allow_pickle=False)
+        if is_fortran_order:
+            return read_array(file, shape[::-1], dtype).T
+        return read_array(file, shape, dtype)
+
+
 def read_npz(
     source: Path,
     required_keys: Sequence[str],
@@ -229,16 +257,10 @@ def read_npz(
             require_readable_members(source, (archive.getinfo(names[key]) for key in keys))
             for key in keys:
                 with archive.open(names[key]) as file:
-                    is_version_1 = np.lib.format.read_magic(file) == (1, 0)
-                    shape, _, dtype = (
-                        np.lib.format.read_array_header_1_0(file)
-                        if is_version_1
-                        else np.lib.format.read_array_header_2_0(file)
-                    )
+                    shape, _, dtype = _read_npy_header(file)
                 if check_header is not None:
                     check_header(key, shape, dtype.itemsize)
-        with np.load(source, allow_pickle=False) as arrays:
-            return {key: np.asarray(arrays[key]) for key in keys}
+            return {key: _read_npz_member(archive, names[key]) for key in keys}
     except InputError:
         raise
     except (OSError, ValueError, EOFError, MemoryError, zipfile.BadZipFile, zlib.error) as error:
@@ -286,10 +308,7 @@ def _convert_labels(labels: Pixels) -> Pixels:
     return labels
 
 
-def _list_npz(source: Path) -> ImageListing:
-    arrays = read_npz(
-        source, ("images", "labels"), ["class_names"], partial(_check_npz_images, source)
-    )
+def _list_npz(source: Path, arrays: dict[str, Pixels]) -> ImageListing:
     images, labels = arrays["images"], _convert_labels(arrays["labels"])
     notices = list_unused_array_notices(source, ("images", "labels", "class_names"))
     if images.ndim == 3:

@@ -105,10 +105,12 @@ def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
     values.reset_dimensions()  # Some writers state a range that omits cells.
     formulas.reset_dimensions()
     format_cell = partial(_format_cell, needs_calculation=needs_calculation)
-    rows = [list(map(format_cell, *pair)) for pair in zip(values.rows, formulas.rows, strict=True)]
-    for row in rows:  # A cell that has only a format does not enlarge the table.
-        while row and not row[-1]:
+    rows: list[list[str]] = []
+    for pair in zip(values.rows, formulas.rows, strict=True):
+        row = list(map(format_cell, *pair))
+        while row and not row[-1]:  # A cell that has only a format does not enlarge the table.
             row.pop()
+        rows.append(row)
     while rows and not rows[-1]:
         rows.pop()
     column_count = max(map(len, rows), default=0)
