@@ -81,6 +81,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [leader-in-orbit](leader-in-orbit.md): The lease protocol, under which a satellite leads.
 - [bundle-delivery](bundle-delivery.md): Copies, shared failure records and rerouting of the bundles between the leader and the ground.
 - [lease-survival](lease-survival.md): Keeping a lease through failed links and leaders.
+- [reports-in-any-order](reports-in-any-order.md): What the leader posts, and what the ground does with late, lost and repeated bundles.
 - [resume-under-a-lease](resume-under-a-lease.md): Repeating a seed's result across kills and scheduled faults.
 - [repair-within-a-round](repair-within-a-round.md): Collecting the updates that a failure has cut off.
 - [loss-containment](loss-containment.md): Where failures cost mission time, and what limits the cost.

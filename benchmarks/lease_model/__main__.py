@@ -12,14 +12,20 @@ import argparse
 import sys
 
 import chain
+import reports
 import roles
 import supply
 from search import Bounds, run_walks, search_states
 
-MODELS = {"chain": chain.ChainModel, "roles": roles.RoleModel, "supply": supply.SupplyModel}
+MODELS = {
+    "chain": chain.ChainModel,
+    "roles": roles.RoleModel,
+    "supply": supply.SupplyModel,
+    "reports": reports.ReportModel,
+}
 CLAUSES = {
     clause: (module, model_class)
-    for module, model_class in zip((chain, roles, supply), MODELS.values(), strict=True)
+    for module, model_class in zip((chain, roles, supply, reports), MODELS.values(), strict=True)
     for clause in module.CLAUSES
 }
 ABLATION_BOUNDS = {
@@ -40,6 +46,8 @@ ABLATION_BOUNDS = {
     "old_disk": Bounds(4, plan_count=0, message_count=3, rescue_count=0),
     "rescuer_without_standbys": Bounds(4, plan_count=0, fault_count=0),
     "abandoned_fork_stops": Bounds(message_count=1, fault_count=0, rescue_count=0),
+    "pooled_entries": Bounds(plan_count=4),
+    "reordering_streak": Bounds(plan_count=4),
 }
 """For the clauses whose counterexamples exceed the default bounds, or are slow to find there."""
 

@@ -16,6 +16,7 @@ CLAUSES = """
     silence_keeps_lease rescuer_without_standbys probation lesser_stops rank_expiry
     loser_keeps_state abandoned_fork_stops meter named_checkpoint published_model uplink_fallback
     proof_of_life uplink_outlasts_timeout separate_sums separate_handoffs lease_entry
+    repeated_entries pooled_entries newer_checkpoint reordering reordering_streak reordering_timeout
 """.split()  # noqa: SIM905
 
 
@@ -37,6 +38,7 @@ def test_each_removed_clause_has_a_counterexample():
         "search roles plan_count=2 message_count=1",
         "search supply satellite_count=2",
         "search chain plan_count=1",
+        "search reports plan_count=4",
     ],
 )
 def test_full_rules_have_no_counterexample(command):

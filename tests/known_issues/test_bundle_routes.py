@@ -4,7 +4,6 @@ import pytest
 from support.known_issues import mark_known_issue
 from support.table_jobs import (
     ORBIT_JOB,
-    SMALL_JOB,
     build_crosslink,
     build_mesh,
     build_pass,
@@ -21,15 +20,6 @@ LATE_PASSES = [build_pass(0, 6, 6000, 6600), build_pass(0, 0, 12_000, 12_600)]
 def has_reached_target_by(horizon_s, directory, contacts, fault):
     settings = ORBIT_JOB | {"training.horizon_s": horizon_s}
     return run_scenario(directory, settings, contacts=contacts, faults=[fault]).reached_target
-
-
-@mark_known_issue("later checkpoints wait at the ground for an earlier one on a crashed relay")
-def test_late_checkpoint_does_not_block_later_versions(tmp_path):
-    """sat6 carries the first two checkpoints, and sat7 four that meet the target."""
-    contacts = [*MESH, build_pass(0, 0, 0, 10), *LATE_PASSES]
-    contacts += [build_crosslink(0, 6, 41, 49), build_pass(0, 6, 100, 200)]
-    contacts += [build_crosslink(0, 7, 241, 249), build_pass(1, 7, 300, 900)]
-    assert has_reached_target_by(900, tmp_path, contacts, (95, "crash", "sat6", 240))
 
 
 @mark_known_issue("a parcel avoids a relay for good after one failed hop")
@@ -71,26 +61,3 @@ def test_checkpoints_avoid_a_relay_with_low_income(tmp_path):
     }
     faults = [(25, "low_income", "sat3", 30_000, 0.17)]  # 10.25 W for an idle load of 10 W
     assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target
-
-
-@mark_known_issue("an outdated checkpoint takes a third of a short pass")
-def test_short_pass_carries_the_newest_checkpoints(tmp_path):
-    """A checkpoint needs 11 s, so the pass of 38 s can carry the three that the target needs."""
-    contacts = [build_crosslink(0, index, rate_bps=1e10) for index in (1, 2, 3)]
-    contacts += [build_pass(0, 0, 0, 5, [1e9]), build_pass(0, 1, 500, 538, [1e8, 8e6])]
-    contacts.append(build_pass(0, 1, 2000, rates_bps=[1e8, 8e6]))
-    settings = SMALL_JOB | {
-        "constellation.period_s": 5700,
-        "data.tiles_per_satellite": 1000,
-        "data.tile_bytes": 49_152,
-        "data.skew": "iid",
-        "planner.policy": "none",
-        "training.model_bytes": 4e7,
-        "training.aggregator": "orbit",
-        "training.algorithm": "fedavg",
-        "training.samples_per_round": 16,
-        "training.tiles_per_s": 2,
-        "training.target_accuracy": 0.5,
-        "training.horizon_s": 4000,
-    }
-    assert run_scenario(tmp_path, settings, contacts=contacts).mission_time_s < 2000

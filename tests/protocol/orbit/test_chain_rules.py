@@ -21,7 +21,7 @@ from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter
 from orbital_rebalancer.protocol.leading.attempt import ConflictError
 from orbital_rebalancer.protocol.messages import ReportMessage
-from orbital_rebalancer.protocol.orbit import lease_manager
+from orbital_rebalancer.protocol.orbit import lease_manager, report_order
 from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
 from orbital_rebalancer.protocol.orbit.bundles import LEASE_ORBIT_COUNT, Heartbeat, Report
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
@@ -47,7 +47,7 @@ def list_causes(cluster):
 
 
 def commit_any_report(patch):
-    patch.setattr(lease_manager, "slice_entries", lambda parent_hash, entries, head_hash: entries)
+    patch.setattr(report_order, "slice_entries", lambda parent_hash, entries, head_hash: entries)
 
 
 def test_duplicate_report_is_not_applied_twice(job, monkeypatch):

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -303,6 +304,13 @@ class StoppingRule:
                 f"silent satellites, {self._count_missing_tiles()} missing tiles"
             )
         return self.build_stop("horizon", reason)
+
+    def count_target_streak(self) -> int:
+        """Return how many of the last TARGET_STREAK versions meet the target in a row."""
+        if self._settings.has_fixed_duration:
+            return 0
+        margins = reversed(self._list_margins(TARGET_STREAK))
+        return len(list(takewhile(lambda margin: margin >= 0, margins)))
 
     def _list_margins(self, round_count: int) -> list[float]:
         """Return by how much each of the last round_count versions exceeds both targets."""

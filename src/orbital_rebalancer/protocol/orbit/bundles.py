@@ -135,6 +135,8 @@ class Report(Bundle, frozen=True, kw_only=True):
     parent_hash: bytes
     entries: list[tuple[bytes, bytes]]
     """As in Replica.tail."""
+    repeated_count: int = 0
+    """The first of entries that earlier reports, which may still arrive, have too."""
     is_final: bool = False
     """Whether the leader gives the lease back."""
     is_expired: bool = False

@@ -1,7 +1,9 @@
 """The bundles that a leading satellite sends."""
 
 import math
+from bisect import bisect_right
 from copy import copy
+from itertools import accumulate
 
 from msgspec.structs import replace
 
@@ -36,12 +38,15 @@ from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import encode_tensors
+from orbital_rebalancer.training.convergence import TARGET_STREAK
 
-MAX_REPEATED_SHARE = 1.0
-"""After failures, a report repeats all uncommitted entries up to this ratio to its checkpoint.
+REPEATED_SHARE = 0.1
+"""A report repeats the newest entries of earlier ones, up to this ratio to its checkpoint's size.
 
-A leader that gets no renewal cannot learn that a report was lost, which blocks all later ones.
+The ground can then commit it without them. The leader learns of a loss only after a round trip.
 """
+MAX_REPEATED_SHARE = 1.0
+"""That ratio, once the leader knows of a failure."""
 RESEND_DELAY_S = 5.0
 """A report counts as lost if the ground lacks it this long after its planned commit."""
 MIN_TAKEOVER_DELAY_S = 1.5
@@ -248,18 +253,59 @@ class LeaderOutbox:
     def _build_request(self, report: Report) -> RouteRequest:
         return self._forwarder.build_request(self._ground, report, self._replica.state)
 
+    def _repeat_entries(self, report: Report) -> Report:
+        """Prepend entries of the reports in flight to report, which has a checkpoint."""
+        replica, byte_count = self._replica, len(report.tensors)
+        has_failures = replica.state.silent.any() or replica.state.failed_links
+        has_lost_report = self._leader_state.downlink.pause_end_s > 0
+        share = MAX_REPEATED_SHARE if has_failures or has_lost_report else REPEATED_SHARE
+        max_byte_count = share * self._forwarder.count_bits(byte_count, byte_count) / 8
+        earlier = replica.tail[: -len(report.entries)]
+        byte_counts = accumulate(len(entry) for _, entry in reversed(earlier))
+        repeated_count = bisect_right(list(byte_counts), max_byte_count)
+        first = len(earlier) - repeated_count
+        return replace(
+            report,
+            parent_hash=earlier[first - 1][0] if first else replica.renewal.head_hash,
+            entries=replica.tail[first:],
+            repeated_count=repeated_count,
+        )
+
+    def _would_be_outdated(
+        self, request: RouteRequest, routing: Routing, interval_s: float, schedule: Schedule
+    ) -> Effects[bool]:
+        """Whether the checkpoints that follow every interval_s would make that of request needless.
+
+        A fast downlink gets CHECKPOINTS_PER_PASS in advance. One that is slower than they are
+        produced gets none in advance if the next TARGET_STREAK can use its time instead.
+        """
+        time_s, arrival_s, next_s = request.ready_s, routing.arrival_s, schedule.deadline_s
+
+        def predict_arrival_s(ready_s: float, free_s: dict[int, float]) -> Effects[float]:
+            later = replace(request, ready_s=ready_s, free_s=free_s)
+            return (yield from self._forwarder.route_request(later)).arrival_s
+
+        if (later_s := time_s + CHECKPOINTS_PER_PASS * interval_s) < arrival_s < math.inf and (
+            yield from predict_arrival_s(later_s, request.free_s)
+        ) < arrival_s + interval_s:
+            return True
+        if not next_s + interval_s < arrival_s < math.inf or schedule.successor is not None:
+            return False
+        if (yield from predict_arrival_s(next_s, request.free_s)) > arrival_s:
+            return False
+        spacing_s = (yield from predict_arrival_s(next_s, routing.free_s)) - arrival_s
+        if spacing_s < interval_s:
+            return False
+        later_s = next_s + (TARGET_STREAK - 1) * interval_s
+        last_arrival_s = yield from predict_arrival_s(later_s, request.free_s)
+        return last_arrival_s <= arrival_s + (TARGET_STREAK - 1) * spacing_s
+
     def _send_report(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
         replica, downlink, forwarder = self._replica, self._leader_state.downlink, self._forwarder
         report = self._build_report()
         if not report.entries:
             return
-        if downlink.pause_end_s or replica.state.silent.any() or replica.state.failed_links:
-            # After failures, a report depends on no earlier one if that at most doubles its size.
-            tensor_bits = forwarder.count_bits(len(report.tensors), len(report.tensors))
-            if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
-                report = replace(
-                    report, parent_hash=replica.renewal.head_hash, entries=replica.tail
-                )
+        report = self._repeat_entries(report) if report.tensors else report
         routing = yield from forwarder.route_request(request := self._build_request(report))
         if downlink.in_flight and report.tensors:
             unloaded = yield from forwarder.route_request(replace(request, free_s={}))
@@ -270,12 +316,10 @@ class LeaderOutbox:
             delay_s = CHECKPOINTS_PER_PASS * interval_s
             # The target needs several versions, so none is left out if the budget ends first.
             delay_wh = plan_wh * delay_s / (schedule.deadline_s - forwarder.time_s)
-            is_later_affordable = self.spending.can_afford(delay_wh + routing.energy_wh)
-            if is_later_affordable and forwarder.time_s + delay_s < routing.arrival_s < math.inf:
-                later_request = replace(request, ready_s=forwarder.time_s + delay_s)
-                later = yield from forwarder.route_request(later_request)
-                if later.arrival_s < routing.arrival_s + interval_s:
-                    return
+            if self.spending.can_afford(delay_wh + routing.energy_wh) and (
+                yield from self._would_be_outdated(request, routing, interval_s, schedule)
+            ):
+                return
         if routing.routes and self.spending.can_afford(plan_wh + routing.energy_wh):
             depositary = yield from self._reserve_deposit(report, routing, schedule, plan_wh)
             yield from self._post_report(report, request, routing, depositary)
@@ -307,7 +351,9 @@ class LeaderOutbox:
         downlink.in_flight.append((report.head_hash, routing.arrival_s))
         downlink.unanswered_wh += routing.energy_wh
         if downlink.has_lost_report:
-            downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
+            # Further fragments would compete with these for the energy of a drained relay.
+            pause_end_s = routing.arrival_s if len(routing.routes) > 1 else self._forwarder.time_s
+            downlink.has_lost_report, downlink.pause_end_s = False, pause_end_s
         if report.tensors:
             yield from self._server.publish_checkpoint(report.tensors)
             self.posted_checkpoint = report.tensors

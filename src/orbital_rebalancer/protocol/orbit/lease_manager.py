@@ -5,6 +5,7 @@ committed head, and commits whichever fork extends that head first.
 """
 
 import math
+from collections.abc import Sequence
 from typing import cast
 
 import msgspec
@@ -24,7 +25,6 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     ModelRequest,
     Report,
     compute_expiry_s,
-    slice_entries,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -37,9 +37,11 @@ from orbital_rebalancer.protocol.orbit.calls import (
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.orbit.grants import GrantSender, GroundOutbox
 from orbital_rebalancer.protocol.orbit.lease_state import LeaseState
+from orbital_rebalancer.protocol.orbit.report_order import Extension, is_obsolete, list_extensions
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE
-from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
+from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease, Succession
+from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 HEARTBEAT_SLACK_S = 2.0
 PROBATION_TIMEOUT_COUNT = 2
@@ -117,9 +119,10 @@ class LeaseManager:
         state, head_hash = self._state, self._log.head_hash
         checkpoint = state.checkpoint_holders[0][0] if state.checkpoint_holders else ""
         for _, name, _ in state.evaluations if self._is_evaluating else ():
-            report = self._reports[name]
-            if slice_entries(report.parent_hash, report.entries, head_hash):
-                head_hash, checkpoint = report.head_hash, name if report.tensors else checkpoint
+            for item in list_extensions({name: self._reports[name]}, head_hash):
+                if item.entries and not item.has_overtaken:
+                    head_hash = item.report.head_hash
+                    checkpoint = name if item.report.tensors else checkpoint
         return checkpoint
 
     def _list_report_names(self) -> list[str]:
@@ -158,7 +161,8 @@ class LeaseManager:
         time_s, due_s = max(state.bundle_queue.clock_s, committed.time_s), math.inf
         if self.is_leased:
             due_s = min(self._get_due_s(), self._training.horizon_s, self._get_reports_end_s())
-            if state.number != committed.lease or self._must_stop() or self._find_extension():
+            due_s = min(due_s, max(self._find_commit_s(self._list_extensions()), time_s))
+            if state.number != committed.lease or self._must_stop():
                 due_s = time_s
         due_s = state.bundle_queue.clock_s if state.unanswered else due_s
         return Status(state.bundle_queue.clock_s, due_s, list(state.bundle_queue.outbox))
@@ -197,6 +201,8 @@ class LeaseManager:
         is_open = self.is_leased and not (state.is_stopping or state.is_returned)
         is_open &= bundle.lease == self._log.committed.lease
         needs_evaluation = bool(bundle.tensors and self._overhead_s)
+        if isinstance(bundle, Report) and name in self._list_report_names():
+            return  # a retry has repeated it
         if isinstance(bundle, ModelRequest) and is_open and state.number == bundle.lease:
             self._note_obstacle((yield from self._grants.answer_request(bundle)))
         elif isinstance(bundle, CheckpointOrder) and is_open:
@@ -205,7 +211,7 @@ class LeaseManager:
             isinstance(bundle, Report) and is_open and (needs_evaluation or state.evaluations)
         ):
             self._handle_bundle(name, bundle, checkpoint_holders)
-        elif all(name != other for _, other, _ in state.evaluations):  # a retry may repeat it
+        elif not self._is_obsolete(bundle):
             if needs_evaluation:
                 state.report_files[name] = yield from self._log.server.store_report(fragments)
             self._reports[name] = bundle
@@ -228,12 +234,31 @@ class LeaseManager:
             state.avoided_relays = ()
             if isinstance(bundle, Heartbeat):
                 self._note_heartbeat(bundle, bundle.leader)
-            else:
+            elif not self._is_obsolete(bundle):
                 needs_renewal = bool(state.waiting)
-                self._reports[name] = bundle
-                state.waiting = [*state.waiting, (name, checkpoint_holders)][-MAX_WAITING_COUNT:]
+                self._add_waiting_report(name, bundle, checkpoint_holders)
+            else:  # The leader of an abandoned fork stops once it has the renewal.
+                needs_renewal = bundle.head_hash not in self._log.digests
         if needs_renewal and bundle.leader not in state.unanswered:
             state.unanswered.append(bundle.leader)
+
+    def _is_obsolete(self, report: Report, new_digests: Sequence[bytes] = ()) -> bool:
+        """new_digests are those of the entries that the next Delivery commits."""
+        log = self._log
+        head_hash = new_digests[-1] if new_digests else log.head_hash
+        return is_obsolete(
+            report, head_hash, lambda item: item in new_digests or item in log.digests
+        )
+
+    def _add_waiting_report(
+        self, name: str, report: Report, checkpoint_holders: tuple[int, ...]
+    ) -> None:
+        state, deadline_s = self._state, self._forwarder.time_s + self._outbox.compute_interval_s()
+        self._reports[name] = report
+        state.waiting = [*state.waiting, (name, checkpoint_holders)][-MAX_WAITING_COUNT:]
+        end_s = min(self._training.horizon_s, self._config.downlink_end_s)
+        if deadline_s < end_s and not report.is_final:
+            state.reorder_deadlines_s[name] = deadline_s
 
     def _note_heartbeat(self, heartbeat: Heartbeat, leader: int) -> None:
         """That of a fork which can no longer be committed says nothing about the lease."""
@@ -266,15 +291,32 @@ class LeaseManager:
     def _must_stop(self) -> bool:
         return self._log.stopping.has_result and not self._state.is_stopping
 
-    def _find_extension(self) -> tuple[str, tuple[int, ...]] | None:
-        """Return the first of the waiting reports that include the head of the log."""
+    def _list_extensions(self) -> list[Extension]:
         if not self.is_leased or self._log.stopping.has_result or self._state.is_returned:
-            return None
-        for name, checkpoint_holders in self._state.waiting:
-            report = self._reports[name]
-            if slice_entries(report.parent_hash, report.entries, self._log.head_hash) is not None:
-                return name, checkpoint_holders
-        return None
+            return []
+        reports = {name: self._reports[name] for name, _ in self._state.waiting}
+        return list_extensions(reports, self._log.head_hash)
+
+    def _find_commit_s(self, extensions: list[Extension]) -> float:
+        """Return from when the first of extensions is to be committed.
+
+        Its commit would discard the checkpoints that it has overtaken, and the target needs
+        TARGET_STREAK versions. So it waits for them, unless extensions could reach the target,
+        or a rescuer would start from an older head meanwhile.
+        """
+        if not extensions:
+            return math.inf
+        checkpoint_count = sum(bool(item.report.tensors) for item in extensions)
+        may_reach = self._log.stopping.count_target_streak() + checkpoint_count >= TARGET_STREAK
+        if may_reach or self._state.suspects or not extensions[0].has_overtaken:
+            return 0.0
+        deadline_s = min(self._state.reorder_deadlines_s.get(item.name, 0.0) for item in extensions)
+        return max(deadline_s, self.min_end_s) if deadline_s else 0.0
+
+    def _find_extension(self) -> Extension | None:
+        """Return the waiting report that is to be committed now."""
+        extensions = self._list_extensions()
+        return extensions[0] if self._find_commit_s(extensions) <= self._forwarder.time_s else None
 
     def _has_outdated_stop(self, report: Report) -> bool:
         """Whether the horizon or the budget has risen since the leader stopped."""
@@ -294,14 +336,17 @@ class LeaseManager:
     def _save_state(self) -> Effects[None]:
         """Append a Delivery, which also commits a report if one extends the head."""
         log, state, checkpoints = self._log, self._state, []
-        head_hash, digests = log.head_hash, set()
+        head_hash, digests = log.head_hash, []
         if extension := self._find_extension():
-            name, checkpoint_holders = extension
-            report, round_count, loss = self._reports[name], log.committed.round_count, None
-            suspects = log.committed.suspects
-            for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
+            name, report, entries = extension
+            checkpoint_holders = dict(state.waiting)[name]
+            round_count, loss, suspects = log.committed.round_count, None, log.committed.suspects
+            for _, entry in entries:
                 record, head_hash = yield from log.journal_entry(decompress_entry(entry))
-                digests.add(head_hash)
+                digests.append(head_hash)
+                if isinstance(record, Succession) and record.cause not in ("lease", "handover"):
+                    # Its leader may have conceded, and recruits no standby until it has this news.
+                    state.unanswered = sorted({*state.unanswered, report.leader})
                 if isinstance(record, Commit):
                     suspects = record.get_suspects()
                 if isinstance(record, Commit) and record.round is not None:
@@ -322,13 +367,16 @@ class LeaseManager:
             if report.is_final:
                 self._accept_return(report)
                 state.avoided_relays = (report.leader,) if suspects.any() else ()
+            state.waiting.remove((name, checkpoint_holders))
         state.waiting = [
-            waiting
-            for waiting in state.waiting
-            if (digest := self._reports[waiting[0]].head_hash) not in digests
-            and digest not in log.digests
+            (name, holders)
+            for name, holders in state.waiting
+            if not self._is_obsolete(self._reports[name], digests)
         ]
         names = self._list_report_names()
+        state.reorder_deadlines_s = {
+            name: time_s for name, time_s in state.reorder_deadlines_s.items() if name in names
+        }
         self._reports = {name: self._reports[name] for name in names if name in self._reports}
         saved = log.journal.ground_parts
         parts = {

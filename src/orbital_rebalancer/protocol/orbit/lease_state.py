@@ -47,6 +47,8 @@ class LeaseState(msgspec.Struct):
     unanswered: list[int] = []
     waiting: list[tuple[str, tuple[int, ...]]] = []
     """(bundle, checkpoint holders) of each uncommitted report. It may have overtaken another."""
+    reorder_deadlines_s: dict[str, float] = {}
+    """By bundle, until when each report of waiting lets those that it has overtaken arrive."""
     checkpoint_holders: list[tuple[str, int, int]] = msgspec.field(
         name="keepers", default_factory=list
     )
