@@ -55,6 +55,7 @@ from orbital_rebalancer.protocol.orbit.replica import (
     has_epoch,
     list_open_plans,
 )
+from orbital_rebalancer.protocol.orbit.standby_links import select_sustainable_standbys
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.satellite.admission import COMPETING_PLAN_TIMEOUT_S
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
@@ -99,7 +100,7 @@ class OrbitLeader:
         config, member, forwarder, server = components
         self._config, self._member, self._server = config, member, server
         self._replica, self._leader_state = replica, leader_state
-        self._satellite, self._time_s = forwarder.node, forwarder.time_s
+        self._forwarder, self._satellite, self._time_s = forwarder, forwarder.node, forwarder.time_s
         self._outbox = LeaderOutbox(config, forwarder, server, replica, leader_state)
         self.last_sum = last_sum
         """The sum of the round that the standbys lack. They get it with the next plan."""
@@ -326,6 +327,10 @@ class OrbitLeader:
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
         standbys = self._leader_state.roles.select_standbys(schedule.standbys, snapshot.silent)
+        schedule = replace(schedule, standbys=standbys)
+        standbys = yield from select_sustainable_standbys(
+            self._config, self._forwarder, replica, self._leader_state.roles, schedule
+        )
         schedule = replace(schedule, standbys=standbys)
         return replace(
             build_plan(state, schedule, result.wall_s),
