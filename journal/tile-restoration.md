@@ -15,7 +15,7 @@ In every mode, each host reads and verifies its satellites' tiles when the run e
 | A satellite, under FedBuff | Its sessions | Epochs of transfers, in up to half of each pass | The same, with [shorter epochs near the horizon](bugs/fedbuff-late-loss-not-restored.md). In the second half, a satellite without a plan for a tenth of the horizon is polled. |
 | A satellite that captures | As in its mode | As in its mode. [Its store keeps the room](bugs/captures-take-storage-of-missing-tiles.md). | As in its mode |
 | A satellite, without an archive | As in its mode | [A former owner's copy](last-copies.md) returns with its next report. | The same |
-| The ground | The leader verifies its tile files at the start of a term and before it finishes, and host 0 before the summary. | From the leader's memory, another host or the archive, without an epoch | The same |
+| The ground | The leader verifies its tile files at the start of a term and before it finishes, and host 0 before the summary. | From the leader's memory, another host or the archive, without an epoch. Otherwise [from a satellite's copy](bugs/ground-tile-not-returned-from-copy.md). | The same |
 
 After a target, the ground leads in every mode. It awaits a report from each satellite, [again after each later disk fault](bugs/disk-fault-after-last-report.md), and gives the uplinks all
 link time. After a plateau, it restores the tiles that it knows to be missing, if their owner answers. That time counts as the job's mission time. Under an energy budget,

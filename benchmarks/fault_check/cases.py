@@ -23,6 +23,7 @@ from safetensors.numpy import load_file
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import find_finish
 
+from .audit import Erasure
 from .commands import read_last_message, start_command
 from .files import read_file, read_records, verify_records
 from .job import BUNDLE_KINDS, COMMIT_TIMEOUT_S, Job, Store, send_signal, suspend_processes
@@ -206,6 +207,9 @@ def damage_ground_files(job: Job, names: list[str]) -> None:
                     path.write_bytes(data[:-1] + bytes([data[-1] ^ 0xFF]))
     destroyed = set(held.tolist()).difference(job.audit.read_ground_tiles().tolist())
     job.audit.destroyed[job.audit.ground_index] |= destroyed
+    times_s = [job.audit.get_planned_time_s()] * 2
+    ids = np.array(sorted(destroyed), np.int64)
+    job.audit.erasures.append(Erasure(job.audit.ground_index, ids, *times_s))
     job.audit.counts["destroyed_ground_tile_count"] += len(destroyed)
 
 
@@ -220,19 +224,28 @@ def damage_stopped_ground(job: Job) -> None:
     kill_and_resume(job, while_stopped=lambda: damage_ground_files(job, names))
 
 
-def finish_without_ground_tiles(job: Job) -> None:
-    """Destroy the last copies of some of the ground's tiles. Such a job can only be finished."""
+def damage_copied_ground_tiles(job: Job) -> None:
+    """Stop the job, and destroy the ground's files of which a satellite still has some tiles."""
     run = job.directories[0]
+
+    def damage_files() -> None:
+        job.follow_log()
+        copies = np.concatenate([job.audit.read_store(store) for store in run.glob("satellites/*")])
+        names = [
+            name
+            for name in set(list_ground_files(job)) - job.audit.destroyed_file_names
+            if np.isin(load_file(run / "tensors" / name)["tile_ids"], copies).any()
+        ]
+        damage_ground_files(job, sorted(names))
+
+    job.wait_until(lambda: list_ground_files(job))
+    kill_and_resume(job, while_stopped=damage_files)
+
+
+def finish_without_ground_tiles(job: Job) -> None:
     job.kill_hosts()
     job.follow_log()
-    copies = np.concatenate([job.audit.read_store(store) for store in run.glob("satellites/*")])
-    names = [
-        name
-        for name in list_ground_files(job)
-        if not np.isin(load_file(run / "tensors" / name)["tile_ids"], copies).any()
-    ]
-    damage_ground_files(job, names)
-    job.audit.require_valid(names, "faults are applied", "satellites have copies of every file")
+    damage_ground_files(job, list_ground_files(job))
     job.start_host(0, ["--finish"])
 
 

@@ -139,13 +139,14 @@ def audit_restorations(audit: Audit, mission: Mission, summary: dict[str, Any]) 
     """No tile with a copy is missing, if the job could still have restored it."""
     code, owners = "P1 restorable tiles are restored", audit.links[audit.head_hash].owners
     is_missing, commits = find_missing_with_copy(audit), list_committed(audit)
-    # The ground needs no link, and the driver damages its files only before the Finish.
-    ground_count = int((is_missing & (owners == audit.ground_index)).sum())
+    # The archive needs no link, and the driver damages the ground's files only before the Finish.
+    is_local = (owners == audit.ground_index) & (audit.genesis.has_archive | ~audit.is_absent)
+    ground_count = int((is_missing & is_local).sum())
     if all(end_s < np.inf for _, end_s in audit.host_outages):  # Any host can supply a file.
         absent_count = int((audit.is_absent & (owners == audit.ground_index)).sum())
         ground_count += max(summary["missing_tile_counts"].get("ground", 0) - absent_count, 0)
     audit.require_valid(not ground_count, code, f"{ground_count} tiles of the ground are missing")
-    ids = np.flatnonzero(is_missing & (owners != audit.ground_index))
+    ids = np.flatnonzero(is_missing & ~is_local)
     # After its target, a job has the time to ask every satellite.
     last_noticeable_s = summary["mission_time_s"]
     last_noticeable_s -= 0 if summary["reached_target"] else mission.reaction_s
@@ -157,7 +158,8 @@ def audit_restorations(audit: Audit, mission: Mission, summary: dict[str, Any]) 
         zip(*(column[ids].tolist() for column in (owners, sources, loss_times_s)), strict=True)
     )
     for (owner, source, loss_s), tile_count in groups.items():
-        is_restorable = has_time_to_restore(mission, [owner, source], loss_s, bits)
+        nodes = [node for node in (owner, source) if node != audit.ground_index]
+        is_restorable = has_time_to_restore(mission, nodes, loss_s, bits)
         is_restorable &= has_energy_to_restore(audit, commits, loss_s)
         detail = f"satellite {owner} lacks {tile_count} tiles from {loss_s} s to {mission.stop_s} s"
         audit.require_valid(not is_restorable, code, detail)

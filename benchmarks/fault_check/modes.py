@@ -55,6 +55,7 @@ def list_faults(features: Features) -> list[Fault]:
         faults.append(cases.signal_coordinator)
     faults.append(cases.kill_satellites)
     if "downlink" in features and "no_archive" in features:
+        faults += [cases.damage_copied_ground_tiles, cases.damage_stopped_ground]
         return [*faults, cases.finish_without_ground_tiles]
     faults.append(partial(cases.damage_stores, kind="corrupt"))
     if "downlink" in features:

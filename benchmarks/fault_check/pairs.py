@@ -100,6 +100,8 @@ def iterate_destructive_faults(features: Features) -> Iterator[Fault]:
         ]
     if {"downlink", "archive"}.issubset(features):
         faults += [cases.damage_live_ground, cases.damage_stopped_ground]
+    elif "downlink" in features:  # A live leader would rewrite the files that `check` must miss.
+        faults.append(cases.damage_stopped_ground)
     if "hosts" in features:
         lost_name = random.choice(["tensors", "satellites", "snapshots"])
         faults += [cases.freeze_leader_host, partial(cases.restart_host, lost_name=lost_name)]

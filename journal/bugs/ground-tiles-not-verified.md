@@ -14,7 +14,7 @@ of files and the decision to reopen a job all covered only satellites and models
 - Rewrite every file at the end, as for the newest model. That costs one sync for each epoch of the job. Reading them costs none.
 - Put the ground's files first in the 512 MiB that the hosts leave for host 0. That only drops models instead, which the archive cannot rebuild.
 - Log the loss in a commit, as a satellite does, so that a job without an archive trains on. It changes the checker's rules of ownership,
-  and was not done. Such a job can be finished and published, but trains no further until the file is restored.
+  and [was done later](ground-tile-not-returned-from-copy.md).
 
 **Fix.** The committed state has the tile ids of each file, so any source of records gives the same bytes again, which the name's SHA-256 confirms.
 

@@ -7,6 +7,9 @@ from support.commands import run_command, run_json_command
 from support.run_arguments import OPTIONS
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.base.ranges import count_tiles, merge_ranges, subtract_ranges
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.results.log_reader import LogReader
 
 pytestmark = pytest.mark.processes
 
@@ -53,18 +56,54 @@ def test_summary_counts_the_lost_tiles_of_the_ground_until_their_file_is_restore
     assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
 
 
-@pytest.mark.parametrize("kind", ["tiles", "state"])
-def test_extension_that_lacks_a_file_changes_nothing(tmp_path, kind):
-    _, path, content = run_and_damage_tile_file(directory := tmp_path / "run", "false")
-    if kind == "state":
-        path.write_bytes(content)
-        for state_path in directory.glob("tensors/*-state-*"):
-            state_path.unlink()
+def test_extension_that_lacks_the_state_changes_nothing(tmp_path):
+    run_and_damage_tile_file(directory := tmp_path / "run", "false")
+    for state_path in directory.glob("tensors/*-state-*"):
+        state_path.unlink()
     paths = [directory / name for name in ("summary.json", "commit-log.sqlite", "scenario.toml")]
     expected = [item.read_bytes() for item in paths]
     process = run_command("resume", directory, "--set", "training.horizon_s=40", exit_status=2)
-    assert f"-{kind}-" in process.stderr
+    assert "-state-" in process.stderr
     assert [item.read_bytes() for item in paths] == expected
+
+
+def test_extension_trains_on_without_the_lost_tiles_of_the_ground(tmp_path):
+    summary, path, content = run_and_damage_tile_file(directory := tmp_path / "run", "false")
+    extended = run_json_command(
+        "resume", directory, "--set", "training.horizon_s=30", exit_status=4
+    )
+    assert extended["round_count"] > summary["round_count"]
+    tile_count = len(safetensors.numpy.load(content)["tile_ids"])
+    assert extended["missing_tile_counts"] == {"ground": tile_count}
+    path.write_bytes(content)
+    summary = run_json_command("resume", directory, "--check")
+    assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
+
+
+@pytest.mark.parametrize("objective", ["accuracy", "time"])
+def test_resume_returns_lost_tiles_of_the_ground_from_a_satellite(tmp_path, objective):
+    """A job with a fixed duration needs a later horizon for that."""
+    options = [option for option in OPTIONS if option != "--check"]
+    options += ["--policy=downlink", "--set=ground.tiles_per_s=20", "--set=ground.archive=false"]
+    options += ["--set=ground.rate_bps=2e6", f"--set=training.objective={objective}"]
+    options += ["--set=training.target_accuracy=0.15"] * (objective == "time")
+    options += ["--set=training.horizon_s=20"] * (objective == "accuracy")
+    run_json_command("run", *options, "--output", directory := tmp_path / "run")
+    reader = LogReader(RunDirectory(directory))
+    name, ranges = [*list(reader.read_epochs())[-1].committed.get_ground_tiles().items()][-1]
+    (inventory,) = reader.facts.inventories.values()
+    assert not subtract_ranges(ranges, merge_ranges(row[1:] for row in inventory.intact.tolist()))
+    (directory / "tensors" / name).unlink()
+    if extension := ["--set=training.horizon_s=40"] * (objective == "accuracy"):
+        summary = run_json_command("resume", directory, exit_status=4)
+        assert summary["missing_tile_counts"] == {"ground": count_tiles(ranges)}
+        assert summary["recoverable_tile_count"] == count_tiles(ranges)
+    summary = run_json_command("resume", directory, *extension)
+    assert summary["missing_tile_counts"] == {}
+    assert summary["lost_tile_count"] == summary["returned_tile_count"] == count_tiles(ranges)
+    report = run_json_command("check", directory, exit_status=1)
+    assert [violation["code"] for violation in report["violations"]] == ["tensor-file-lost"]
+    run_command("report", directory)
 
 
 def test_lost_best_version_leaves_only_its_test_accuracy_empty(tmp_path):

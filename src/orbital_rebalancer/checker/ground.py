@@ -20,8 +20,13 @@ from orbital_rebalancer.checker.tiles.tile_set import (
     find_repeated,
     format_tiles,
 )
-from orbital_rebalancer.records.ground import RECORDS_NAME, TILE_IDS_NAME, GroundRound
-from orbital_rebalancer.records.history import GroundTrained
+from orbital_rebalancer.records.ground import (
+    RECORDS_NAME,
+    TILE_IDS_NAME,
+    GroundRound,
+    describe_lost_file,
+)
+from orbital_rebalancer.records.history import GroundTrained, UnscheduledFault
 from orbital_rebalancer.records.references import build_references, compute_digests
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES, list_id_runs, verify_records
 from orbital_rebalancer.records.work import CODEC_FLOPS
@@ -55,10 +60,24 @@ class GroundCheck:
         if self._tiles.changes and self._scenario.ground.tiles_per_s is None:
             message = "the ground owns tiles, but ground.tiles_per_s is not set"
             self._findings.add_violation("unplanned-handoff", message)
+        unverified = TileSet(self._ownership.owned[log.satellite_count].list_ranges())
+        causes = {event.cause for event in self._history.list_events(UnscheduledFault)}
+        destroyed = TileSet()
         for epoch, change in self._tiles.changes:
+            if unexplained := destroyed.find_absent(change.lost):
+                self._findings.add_missing_evidence(
+                    "unexplained-loss-report",
+                    f"epoch {epoch}: the ground reports a loss of {format_tiles(unexplained)}",
+                    self._history.has_gap(None, epoch),
+                )
             commit = log.epochs[epoch - 1].commit
             name = commit.ground_files.tiles if commit and commit.ground_files else ""
-            pieces += self._verify_file(epoch, name, change.received)
+            # What returns to the ground is in the file of an earlier commit.
+            received = TileSet(change.returned).find_absent(change.received)
+            pieces += self._verify_file(epoch, name, received, unverified)
+            if describe_lost_file(name) in causes:
+                destroyed.add(received)
+        self._findings.counts["missing_tile_count"] += count_tiles(unverified.list_ranges())
         files = log.head.commit.ground_files if log.head.commit else None
         if files and not log.models.load_tensors(files.buffer):
             self._report_lost_file(files.buffer)
@@ -71,11 +90,13 @@ class GroundCheck:
         )
         self._findings.add_missing_evidence("tensor-file-lost", message, is_shared)
 
-    def _verify_file(self, epoch: int, name: str, received: Ranges) -> list[tuple[int, int, int]]:
+    def _verify_file(
+        self, epoch: int, name: str, received: Ranges, unverified: TileSet
+    ) -> list[tuple[int, int, int]]:
+        """Return the pieces of the file's tiles among unverified, and remove them from that."""
         tensors, findings = self._log.models.load_tensors(name), self._findings
         if name and not tensors:
             self._report_lost_file(name)
-            findings.counts["missing_tile_count"] += count_tiles(received)
             return []
         tile_ids, references = np.zeros(0, np.int64), np.zeros(0, np.uint64)
         if tensors:
@@ -87,6 +108,8 @@ class GroundCheck:
             message = f"epoch {epoch}: the ground takes over {format_tiles(absent)}"
             findings.add_violation("receipt-before-sync", f"{message}, but has not stored them")
             return []
+        received = [part for bounds in received for part in unverified.find_present([bounds])]
+        unverified.remove(received)
         findings.counts["verified_tile_count"] += count_tiles(received)
         return [
             (*bounds, int(references[slice(*tile_ids.searchsorted(bounds))].sum()))
@@ -139,6 +162,8 @@ class GroundCheck:
         owned = self._tiles.seek_commit(self._ownership.tree.parents[epoch.number])
         if unowned := owned.find_absent(event.ranges):
             report("trained-unowned-tile", f"{subject} on another owner's {format_tiles(unowned)}")
+        if missing := self._tiles.missing.find_present(event.ranges):
+            report("trained-absent-tile", f"{subject} on its lost {format_tiles(missing)}")
         if repeated := find_repeated(event.ranges):
             report("tile-trained-twice", f"{subject} twice on {format_tiles(repeated)}")
         if (count := count_tiles(event.ranges)) > (limit := ground_round.sample_counts.sum()):

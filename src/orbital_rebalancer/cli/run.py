@@ -200,7 +200,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
             advice = (
                 f"The ground's files in tensors/ lack {ground_count:,} of them. Restore the files "
                 "from a backup and run `resume`, which on several hosts also fetches them. "
-            ) + advice * (ground_count < missing_count)
+            ) + advice * bool(ground_count < missing_count or summary["recoverable_tile_count"])
         print_message(f"Incomplete: {missing_count:,} tiles are missing. {advice.strip()}")
         if unverified_count := summary.get("unverified_tile_count"):
             print_message(

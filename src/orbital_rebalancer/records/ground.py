@@ -36,6 +36,11 @@ class GroundFiles(msgspec.Struct, frozen=True):
     """What open transfers have delivered, and the client state. It replaces the previous one."""
 
 
+def describe_lost_file(name: str) -> str:
+    """Return the cause of the ground's UnscheduledFault for the tensor file name."""
+    return f"it lost tensors/{name}"
+
+
 def rebuild_tile_file(
     name: str, ranges: Ranges, read_records: Callable[[int, int], ByteArray]
 ) -> bytes | None:

@@ -169,7 +169,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     rewinds: tuple[tuple[int, int], ...] = ()
     """(transfer id, fragment from which it is sent again). Fragment 0 closes the transfer."""
     lost: RecordArray
-    """OWNED_RANGE rows that their owner reported missing."""
+    """OWNED_RANGE rows that their owner reported missing. The owner may be the ground."""
     levels_wh: FloatArray
     """Battery levels at time_s. Each action that was not refused is charged, even a later one."""
     min_levels_wh: FloatArray
@@ -196,7 +196,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     bundle_energy_wh: float = 0.0
     """The leader's estimate of what its bundles and standbys have spent since the last commit."""
     returns: tuple[tuple[int, int, int], ...] = ()
-    """(satellite, first, stop) of missing tiles that pass to a satellite with an intact copy."""
+    """(satellite, first, stop) of missing tiles that pass to an owner with an intact copy."""
     truncated_reports: tuple[int, ...] = ()
     """The satellites with more losses or unlisted copies than their reports had room for."""
     unlisted_copies: tuple[tuple[int, int, int], ...] = ()

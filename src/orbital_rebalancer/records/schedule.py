@@ -94,6 +94,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """For an amendment in orbit, when the leader's step begins."""
     captures: ReportedCaptures | None = None
     """Set if the satellites capture their tiles during the job."""
+    missing_ground_count: int = 0
+    """The ground's tiles that no file has. They can return only from a satellite's copy."""
     ground_counts: IntArray | None = None
     """The ground's tiles by class, if it owns any."""
     exchange: ExchangeState | msgspec.UnsetType = msgspec.UNSET

@@ -57,10 +57,12 @@ def count_missing_tiles(final: CommittedState, facts: LoggedFacts) -> MissingTil
         OWNED_RANGE,
     )
     ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
+    if facts.has_logged_inventories:  # A file may have been restored after the last commit.
+        ground = ownership.satellite_count
+        owned = list_intervals(ownership, ownership.owners == ground)
+        for ranges, is_missing in (owned, False), (facts.lost_ground_tiles, True):
+            tiles = np.array([(ground, *bounds) for bounds in ranges], OWNED_RANGE)
+            ownership = ownership.assign_ranges(tiles, tiles["satellite"], is_missing)
     missing = list_intervals(ownership, ownership.is_missing)
     copies = intersect_ranges(missing, merge_ranges(chain.from_iterable(intact.values())))
-    lost = np.array(
-        [(ownership.satellite_count, *bounds) for bounds in facts.lost_ground_tiles], OWNED_RANGE
-    )
-    ownership = ownership.assign_ranges(lost, lost["satellite"], True)
     return MissingTiles(ownership, count_tiles(copies), unverified_count)

@@ -221,8 +221,7 @@ class HostStart:
             return
         # The hosts of an open job all change its limits at once, and have no summary to lose.
         if log.host_count == 1 or (isinstance(step, Reopen) and self._position.is_published):
-            may_train = isinstance(step, SetLimits) or step.polls_satellites
-            require_leader_files(self._prepared.job, log, may_train)
+            require_leader_files(self._prepared.job, log)
         # Hosts that were started together would otherwise depose each other.
         time.sleep(log.deployment.host_index * POLL_INTERVAL_S)
         if log.deployment.host_index == 0:  # A backup can have a summary although the log is open.

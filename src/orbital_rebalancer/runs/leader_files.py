@@ -56,7 +56,7 @@ def _may_other_host_have(log: "EtcdLog", stopped_log: StoppedLog, names: list[st
         log.write_metadata(_QUERY, None)
 
 
-def _recover_leader(job: Job, log: StoppedLog, may_train: bool) -> None:
+def _recover_leader(job: Job, log: StoppedLog) -> None:
     leader = Leader(job.build_leader_config(0, log.directory.root), 0)
     store = TensorStore(log.directory.tensors)
     absent_names: list[str] = []
@@ -71,7 +71,7 @@ def _recover_leader(job: Job, log: StoppedLog, may_train: bool) -> None:
     with contextlib.closing(log.open_log()) as commit_log:
         leader.log.add_payloads(entry.payload for entry in commit_log.read_entries())
     try:
-        run_effects(leader.require_files(may_train), load_file)
+        run_effects(leader.recover_files(), load_file)
     except InputError:
         if log.host_count == 1:
             raise
@@ -81,9 +81,9 @@ def _recover_leader(job: Job, log: StoppedLog, may_train: bool) -> None:
 
 
 @enter_stage("Verifying the files in tensors/")
-def require_leader_files(job: Job, log: StoppedLog, may_train: bool) -> None:
+def require_leader_files(job: Job, log: StoppedLog) -> None:
     """On host 0, raise InputError if no leader could recover the job. No file changes."""
     settings = job.scenario.cluster
-    function = partial(_recover_leader, job, log, may_train)
+    function = partial(_recover_leader, job, log)
     timeouts_s = settings.failure_timeout_s, settings.stall_timeout_s
     wait_for_result(Task("the verification of tensors/", function, *timeouts_s))

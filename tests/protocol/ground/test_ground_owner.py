@@ -6,9 +6,15 @@ from itertools import takewhile
 import msgspec
 import pytest
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.ranges import (
+    count_tiles,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.protocol.effects import AppendEntry, StoreTensors
 from orbital_rebalancer.protocol.messages import TileChunk
+from orbital_rebalancer.protocol.state.retention import list_intervals, select_unreleased
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.ground_simulator import GROUND_OVERRIDES, build_ground_job
@@ -119,13 +125,71 @@ def test_leader_rewrites_lost_files_from_memory_before_the_job_ends(index):
     assert expected.items() <= cluster.tensors.files.items()
 
 
-def test_lost_tile_file_stops_a_job_without_an_archive_and_fails_the_check():
-    cluster = run_job(build_job_with_archive(0, False))
-    delete_files(cluster, [name := cluster.leader.committed.ground_tile_files[0]])
-    assert "tensor-file-lost" in {item.code for item in cluster.check_history().violations}
-    with pytest.raises(InputError, match=f"tensors/{name} is missing or damaged"):
-        cluster.restart_job()
-        cluster.run_until_epoch(EPOCH_COUNT + 1)
+def list_violation_codes(cluster):
+    return {violation.code for violation in cluster.check_history().violations}
+
+
+def lose_oldest_file():
+    """Return a job that has trained on without that file, and the file's name and content."""
+    (cluster := InProcessCluster(build_ground_job(0))).run_until_epoch(EPOCH_COUNT)
+    previous = cluster.leader.committed
+    name, ranges = next(iter(previous.get_ground_tiles().items()))
+    content = cluster.tensors.files[name]
+    delete_files(cluster, [name])
+    cluster.restart_job()
+    cluster.run_until_epoch(2 * EPOCH_COUNT)
+    assert cluster.leader.committed.round_count > previous.round_count
+    assert cluster.leader.committed.ownership.missing_ground_count == count_tiles(ranges)
+    return cluster, name, content
+
+
+def test_job_without_an_archive_trains_on_after_the_ground_has_lost_a_file():
+    cluster, _, _ = lose_oldest_file()
+    assert list_violation_codes(cluster) == {"tensor-file-lost"}
+    missing_count = cluster.check_history().counts["missing_tile_count"]
+    assert missing_count == cluster.leader.committed.ownership.missing_ground_count
+
+
+def test_tiles_of_a_restored_file_return_to_the_ground():
+    cluster, name, content = lose_oldest_file()
+    cluster.tensors.files[name] = cluster.tensors.archive[name] = content
+    cluster.restart_job()
+    cluster.run_until_epoch(2 * EPOCH_COUNT + 4)
+    assert not cluster.leader.committed.ownership.is_missing.any()
+    assert list_violation_codes(cluster) == set()
+    cluster.events[:] = [event for event in cluster.events if type(event) is not UnscheduledFault]
+    assert list_violation_codes(cluster) == {"unexplained-loss-report"}
+
+
+def list_copied_tiles(cluster, ranges):
+    held = merge_ranges(bounds for item in cluster.satellites for bounds in item._store.held)
+    return intersect_ranges(ranges, held)
+
+
+@pytest.mark.parametrize("has_logged_release", [False, True])
+def test_lost_tile_of_the_ground_returns_from_its_senders_copy(has_logged_release):
+    """A logged plan that releases the copies must not be executed after the loss."""
+    cluster = InProcessCluster(build_ground_job(0))
+
+    def is_ready():
+        committed, plans = cluster.leader.committed, cluster.leader.log.open_plans
+        if not has_logged_release:
+            return committed.ground_tile_files and not plans
+        is_released = len(committed.retained) > len(select_unreleased(committed.retained))
+        return is_released and plans and len(plans[0][0].schedule.hops)
+
+    while not is_ready():
+        assert cluster.run_step()
+    files = cluster.leader.committed.get_ground_tiles()
+    lost = merge_ranges(bounds for ranges in files.values() for bounds in ranges)
+    copies = list_copied_tiles(cluster, lost)
+    assert copies
+    delete_files(cluster, files)
+    cluster.restart_job()
+    cluster.run_until_epoch(cluster.leader.committed.epoch + EPOCH_COUNT)
+    ownership = cluster.leader.committed.ownership
+    assert list_intervals(ownership, ownership.is_missing) == subtract_ranges(lost, copies)
+    assert list_violation_codes(cluster) == {"tensor-file-lost"}
 
 
 def test_check_rejects_ground_tiles_without_the_rate():

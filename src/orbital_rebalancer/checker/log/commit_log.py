@@ -199,7 +199,8 @@ class LogReplay:
             epochs = np.full(len(handoffs), record.epoch) if epochs is None else epochs
             if len(epochs) != len(handoffs):
                 return False
-            columns = [(record.lost["satellite"], satellite_count)]
+            owner_count = satellite_count + bool(record.ground_files)
+            columns = [(record.lost["satellite"], owner_count)]
             for epoch in np.unique(epochs).tolist():
                 logged = self.plans.get((epoch, 0))
                 transfer_count = len(logged.plan.schedule.transfers) if logged else 0
@@ -211,8 +212,8 @@ class LogReplay:
             attempts, refusers, _ = np.reshape(record.refusals, (-1, 3)).T
             columns.append((attempts, len(self.epochs[record.epoch - 1].plans)))
             columns.append((refusers, satellite_count))
-            holders = [row[0] for row in (*record.returns, *record.unlisted_copies)]
-            columns.append((np.array(holders), satellite_count))
+            columns.append((np.array([row[0] for row in record.returns]), owner_count))
+            columns.append((np.array([row[0] for row in record.unlisted_copies]), satellite_count))
             cameras = np.array([report.satellite for report in record.captures or ()])
             columns.append((cameras, satellite_count if self.genesis.class_offsets else 0))
             nodes = [hop[1:] for attempt in record.missed_hops for hop in attempt or ()]

@@ -31,7 +31,7 @@ from orbital_rebalancer.checker.summary.fault_counts import (
     is_undisturbed,
 )
 from orbital_rebalancer.checker.tiles.captures import count_captures
-from orbital_rebalancer.checker.tiles.tile_set import count_tiles
+from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
 from orbital_rebalancer.records.log import Commit, Finish, Succession
@@ -76,14 +76,17 @@ def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, in
 
 
 def _count_ground_tiles(log: LogReplay) -> int:
-    count = 0
+    """Count the tiles that the ground finally owns. A lost one may return to a satellite."""
+    owned = TileSet()
     for state in log.head.list_ancestors():
         if isinstance(commit := state.record, Commit) and commit.ground_files:
             rows = zip(commit.get_handoff_ids().tolist(), commit.handoffs.tolist(), strict=True)
             for transfer_id, (row, first, stop) in rows:
                 transfers = log.plans[transfer_id >> ROW_BITS, 0].plan.schedule.transfers
-                count += (stop - first) * int(transfers["target"][row] >= log.satellite_count)
-    return count
+                if transfers["target"][row] >= log.satellite_count:
+                    owned.add([(first, stop)])
+            owned.remove([row[1:] for row in commit.returns if row[0] < log.satellite_count])
+    return count_tiles(owned.list_ranges())
 
 
 def _count_tile_hops(log: LogReplay, states: list[ChainState]) -> float:
@@ -131,7 +134,7 @@ def _bound_fault_counts(
         silenced_count += int((commit.silent & ~silent).sum())
         amendment_count += state.attempt  # a standby may commit without its leader's amendment
         suspects, silent = commit.get_suspects(), commit.silent
-        has_lost[commit.lost["satellite"]] = True
+        has_lost[commit.lost["satellite"][commit.lost["satellite"] < log.satellite_count]] = True
         for report in commit.captures or ():
             owned_counts[report.satellite] += count_tiles(report.tiles)
         sizes = (commit.handoffs["stop"] - commit.handoffs["first"]).tolist()

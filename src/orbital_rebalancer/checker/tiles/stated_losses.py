@@ -59,8 +59,8 @@ def check_stated_losses(
             names[key]: ownership.list_missing_tiles(key, present.get(key)) for key in satellites
         }
         copies = TileSet(bounds for ranges in intact.values() for bounds in ranges)
+        missing[GROUND_NAME] = missing.get(GROUND_NAME, []) + log.lost_ground_tiles
         counts = Counter({name: count_tiles(ranges) for name, ranges in missing.items()})
-        counts[GROUND_NAME] += count_tiles(log.lost_ground_tiles)
         expected["missing_tile_counts"] = dict(+counts)
         expected["recoverable_tile_count"] = sum(
             count_tiles(copies.find_present(ranges)) for ranges in missing.values()

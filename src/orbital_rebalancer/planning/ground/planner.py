@@ -59,6 +59,8 @@ class GroundState(msgspec.Struct):
     last_transfer_s: float = 0.0
     next_poll_s: float = 0.0
     next_restoration_s: float = 0.0
+    missing_ground_count: int | msgspec.UnsetType = msgspec.UNSET
+    """That of the last snapshot, unless it was 0."""
 
 
 def decode_ground_state(snapshot: PlannerInput) -> GroundState:
@@ -76,6 +78,8 @@ class GroundPlanner:
 
     def _needs_loss_reports(self, snapshot: PlannerInput) -> bool:
         """Return whether the job polls for lost tiles, since it may not do so after a target."""
+        if snapshot.missing_ground_count:
+            return True  # A satellite offers its copy only in a report.
         scenario, training = self.scenario, self.scenario.training
         may_lose_tiles = training.has_fixed_duration or scenario.faults.has_faults
         may_lose_tiles = may_lose_tiles or bool(snapshot.missing_counts.any())
@@ -126,6 +130,9 @@ class GroundPlanner:
     ) -> Schedule | None:
         """Return the satellites' part of the epoch, if a plan is due. Set the time of the next."""
         time_s, ground_counts = snapshot.time_s, snapshot.ground_counts
+        if snapshot.missing_ground_count > (state.missing_ground_count or 0):
+            state.next_plan_s = state.next_poll_s = time_s
+        state.missing_ground_count = snapshot.missing_ground_count or msgspec.UNSET
         if time_s < state.next_plan_s:
             return None
         if time_s + MIN_WAIT_S >= min(self.world.contacts.end_s, self.scenario.training.horizon_s):

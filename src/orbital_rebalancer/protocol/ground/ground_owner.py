@@ -14,8 +14,8 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges, RecordArray
-from orbital_rebalancer.base.errors import DivergenceError, InputError
-from orbital_rebalancer.base.ranges import merge_ranges
+from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, run_effects
@@ -28,13 +28,14 @@ from orbital_rebalancer.protocol.satellite.tile_relay import RelayScope, TileRel
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.protocol.state.transfer_ledger import TransferLedger, convert_to_handoffs
-from orbital_rebalancer.records.arrays import CONTRIBUTION, DISPATCH, FRAGMENT_COUNT
+from orbital_rebalancer.records.arrays import CONTRIBUTION, DISPATCH, FRAGMENT_COUNT, OWNED_RANGE
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.ground import (
     GROUND_NAME,
     RECORDS_NAME,
     TILE_IDS_NAME,
     GroundFiles,
+    describe_lost_file,
     rebuild_tile_file,
 )
 from orbital_rebalancer.records.history import GroundTrained, UnscheduledFault
@@ -72,27 +73,39 @@ class GroundOwner:
         """Of the owned tiles, and of those in _received."""
         self._received: Ranges = []
         """The complete tiles that await their handoff."""
-        self._lost_files: list[str] = []
+        self._lost_files: set[str] = set()
         """Those whose tiles are in no file and not in _records."""
+        self._lost: Ranges = []
+        self._regained: Ranges = []
+        """Owned tiles that are absent from _records, or in it again, until a commit says so."""
         self._buffer = TransferBuffer()
         self._client_state: NamedTensors = {}
         self._relay: TileRelay | None = None
 
     def recover_tiles(self, committed: CommittedState) -> Effects[None]:
         """Load the files of committed. A lost file of tiles is rebuilt from the ground archive."""
+        ownership, expected = committed.ownership, self._list_trainable_tiles(committed)
+        held: Ranges = []
         for name, ranges in committed.get_ground_tiles().items():
-            data = yield LoadTensors(name, awaits_absent_hosts=not committed.has_archive)
+            data = yield LoadTensors(name, awaits_absent_hosts=False)
             if data is None and committed.has_archive:
                 data = yield from self._rewrite_tiles(name, ranges, self._config.read_archive)
+            is_unlogged_loss = data is None and intersect_ranges(ranges, expected)
+            if is_unlogged_loss and (data := (yield LoadTensors(name))) is None:
+                yield Record(UnscheduledFault(GROUND_NAME, describe_lost_file(name)))
             if data is None:
-                self._lost_files.append(name)
+                self._lost_files.add(name)
             else:
                 self._add_records(decode_tensors(data))
+                held += ranges
+        missing = list_intervals(ownership, ownership.is_missing & (ownership.owners == self._node))
+        self._lost = subtract_ranges(expected, merge_ranges(held))
+        self._regained = intersect_ranges(missing, merge_ranges(held))
         if not (name := committed.ground_buffer_file):
             return
         if (data := (yield LoadTensors(name))) is None:
             # The senders still own these tiles, and send them again. The client state is lost.
-            yield Record(UnscheduledFault(GROUND_NAME, f"it lost tensors/{name}"))
+            yield Record(UnscheduledFault(GROUND_NAME, describe_lost_file(name)))
             return
         tensors = decode_tensors(data)
         self._buffer = _BUFFER_DECODER.decode(tensors[_BUFFER_NAME].tobytes())
@@ -103,14 +116,24 @@ class GroundOwner:
     def _add_records(self, tensors: NamedTensors) -> None:
         self._records.add_records(tensors[TILE_IDS_NAME], tensors[RECORDS_NAME])
 
-    def require_tiles(self) -> None:
-        """Raise InputError if recover_tiles has found no copy of a tile that rounds could draw."""
-        if self._lost_files:
-            raise InputError(
-                f"tensors/{self._lost_files[0]} is missing or damaged on every reachable host, and "
-                "no ground archive has its tiles. The ground owns them, so the job cannot train "
-                "until a copy of that file is restored."
-            )
+    @property
+    def has_unlogged_changes(self) -> bool:
+        """Whether recover_tiles has found other tiles than the committed state expects.
+
+        No plan may run until a commit has them: it could draw a lost tile, or release its copy.
+        """
+        return bool(self._lost or self._regained)
+
+    def add_inventory_changes(self, commit: Commit) -> Commit:
+        """Return commit with the tiles that recover_tiles has missed or found again."""
+        if not self.has_unlogged_changes:
+            return commit
+        lost = np.array([(self._node, *bounds) for bounds in self._lost], OWNED_RANGE)
+        returns = tuple((self._node, *bounds) for bounds in self._regained)
+        self._lost, self._regained = [], []
+        return msgspec.structs.replace(
+            commit, lost=np.concatenate((commit.lost, lost)), returns=commit.returns + returns
+        )
 
     def repair_files(self, committed: CommittedState) -> Effects[None]:
         """Before the job ends: verify the files of committed, and rewrite the lost ones."""
@@ -174,7 +197,8 @@ class GroundOwner:
         raise TypeError(f"the ground's store cannot execute {type(effect).__name__}")
 
     def _list_trainable_tiles(self, committed: CommittedState) -> Ranges:
-        return list_intervals(committed.ownership, committed.ownership.owners == self._node)
+        ownership = committed.ownership
+        return list_intervals(ownership, (ownership.owners == self._node) & ~ownership.is_missing)
 
     def train_round(
         self, plan: Plan, committed: CommittedState

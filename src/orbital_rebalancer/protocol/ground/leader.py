@@ -123,7 +123,7 @@ class Leader:
                 msgspec.structs.replace(self._config.genesis, files=files)
             )
         elif self._log.finish is None:
-            yield from self._recover_files()
+            yield from self.recover_files()
             if finish := self._log.suspended_finish:
                 yield from self._append_finish((finish.status, finish.reason))
         service = TimeService(self._config, self._term, self._log)
@@ -141,19 +141,10 @@ class Leader:
                 yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._log.finish
 
-    def _recover_files(self) -> Effects[None]:
+    def recover_files(self) -> Effects[None]:
+        """After the replayed entries. Raise InputError for a lost file that the job needs."""
         yield from self._ground.recover_tiles(self.committed)
         yield from self.server.recover_state()
-
-    def require_files(self, may_train: bool) -> Effects[None]:
-        """Raise the InputError for a lost file that run would raise after the replayed entries."""
-        yield from self._recover_files()
-        if may_train:
-            self._require_ground_tiles()
-
-    def _require_ground_tiles(self) -> None:
-        if not self._stopping.is_restoring:
-            self._ground.require_tiles()
 
     def _find_divergence(self) -> Stop | None:
         head = self._log.head
@@ -213,8 +204,8 @@ class Leader:
             return prepared
         return prepare_epoch(config.planner, committed, config.read_clock_s)
 
-    def _build_outage_plan(self) -> Plan:
-        """Return a plan without actions, whose commit charges the outage that a horizon has cut."""
+    def _build_empty_plan(self) -> Plan:
+        """Its commit logs the ground's losses, or charges the outage that a horizon has cut."""
         schedule = msgspec.structs.replace(
             build_idle_schedule(self.committed.build_snapshot(), 0.0),
             successor=self.committed.successor,
@@ -224,7 +215,13 @@ class Leader:
 
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
-        if not self._log.open_plans:
+        has_time = committed.time_s < config.scenario.training.horizon_s
+        if not self._log.open_plans and self._ground.has_unlogged_changes and has_time:
+            plan = msgspec.structs.replace(
+                self._build_empty_plan(), previous_hash=self._log.head_hash
+            )
+            yield from self._log.append_record(plan)
+        elif not self._log.open_plans:
             if self._stopping.awaits_only_tiles:
                 cluster: ClusterState = yield InspectCluster()
                 self._stopping.note_absent_satellites(cluster.find_absent_satellites())
@@ -233,22 +230,19 @@ class Leader:
                 return
             yield JoinBackground()
             if self._log.deferred_outage_s:
-                plan = self._build_outage_plan()
+                plan = self._build_empty_plan()
             else:
                 prepared = self._prepare_epoch()
                 plan, parts = prepared.plan, prepared.parts
             if stop := self._stopping.find_deadline_stop(plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
-            self._require_ground_tiles()
             if self._stopping.plateau:
                 schedule = msgspec.structs.replace(plan.schedule, follows_plateau=True)
                 plan = msgspec.structs.replace(plan, schedule=schedule)
             spec = self._fedbuff.describe_round(plan.schedule, committed)
             plan = msgspec.structs.replace(plan, previous_hash=self._log.head_hash, round=spec)
             yield from self._log.append_record(plan)
-        else:
-            self._require_ground_tiles()
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
         has_min_participation = False
         while len(outcome.plans) < len(self._log.open_plans):
@@ -258,6 +252,7 @@ class Leader:
                 yield from self._amend_if_useful(outcome)
         plan, diverged_count = outcome.plans[0], outcome.count_diverged()
         commit = outcome.build_commit(self._log.head_hash, None)
+        commit = self._ground.add_inventory_changes(commit)
         commit, terms = self._ground.add_handoffs(commit, outcome.ledger), None
         if has_min_participation and not diverged_count:
             assert outcome.total.update_sum is not None, "min_participation needs a contributor"
@@ -330,7 +325,10 @@ class Leader:
         outage_s = conditions.outage_s + self._log.deferred_outage_s
         outcome.set_total_outage(outage_s, config.scenario.training.horizon_s)
         if plan_id in self._inherited_plan_ids:
-            if conditions.may_have_started or not _has_current_codecs(outcome.plans[0]):
+            is_outdated = self._ground.has_unlogged_changes or not _has_current_codecs(
+                outcome.plans[0]
+            )
+            if conditions.may_have_started or is_outdated:
                 return  # the plan is charged, and an amendment collects what was computed
             yield Record(Rewound(*tag))
         round_header = self.server.build_round_header(outcome.plans[0].schedule, config.scenario)

@@ -289,7 +289,8 @@ class StoppingRule:
         return "reached", "target reached"
 
     def _count_missing_tiles(self) -> int:
-        return int(self._committed.ownership.counts[1].sum())
+        ownership = self._committed.ownership
+        return int(ownership.counts[1].sum()) + ownership.missing_ground_count
 
     def _build_horizon_stop(self) -> Stop:
         committed, reason = self._committed, f"training.horizon_s = {self._settings.horizon_s:g}"

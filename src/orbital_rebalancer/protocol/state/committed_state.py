@@ -182,7 +182,8 @@ class CommittedState:
             trainers = outcome.contributions["satellite"]
             has_trained[trainers[trainers < len(has_trained)]] = True
             sample_count += int(outcome.contributions["sample_count"].sum())
-        has_trained[commit.lost["satellite"]] = False
+        loss_owners = commit.lost["satellite"]
+        has_trained[loss_owners[loss_owners < len(has_trained)]] = False
         committed = replace(
             self,
             exchange=self._advance_exchange(plan, commit),
@@ -304,6 +305,7 @@ class CommittedState:
             round_count=self.round_count,
             held_counts=self.ownership.counts[0],
             ground_counts=ground_counts if ground_counts.any() else None,
+            missing_ground_count=self.ownership.missing_ground_count,
             missing_counts=self.restorable_counts,
             range_counts=(ranges.shape[1] * range_counts + 1) // 2,
             levels_wh=self.levels_wh,

@@ -74,13 +74,13 @@ def _split_by_owner(ownership: Ownership, rows: IntArray) -> IntArray:
 def list_former_owners(
     ownership: Ownership, returns: Iterable[tuple[int, int, int]], epoch: int
 ) -> IntArray:
-    """Return the retained rows of the owners that lose tiles by the Commit.returns of epoch."""
+    """Return the retained rows of the satellites that lose tiles by the Commit.returns of epoch."""
     return build_retained(
         [
             (first, stop, owner, epoch)
             for satellite, *bounds in returns
             for first, stop, owner in _split_by_owner(ownership, np.array([bounds])).tolist()
-            if owner != satellite
+            if owner not in (satellite, ownership.satellite_count)
         ]
     )
 
