@@ -1,14 +1,17 @@
 """Trimming a real etcd. The start simulator adds kills, old disks and the commands."""
 
 import uuid
+from collections import Counter
 from contextlib import ExitStack, closing
 
 import pytest
 from support.etcd import SECRET, read_payloads, require_etcd
+from support.orbit_jobs import wrap_function
 
 from orbital_rebalancer.runtime.hosts.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage import log_archive
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogTrimmedError
+from orbital_rebalancer.storage.etcd_client import EtcdClient
 from orbital_rebalancer.storage.etcd_log import SINGLE_REQUEST_BYTES, EtcdLog
 from orbital_rebalancer.storage.log_archive import (
     archive_entries,
@@ -80,6 +83,26 @@ def test_empty_host_fetches_bounded_batches_from_any_other(hosts, monkeypatch):
     assert is_archive_current(hosts[0])
     assert read_payloads(hosts[0]) == PAYLOADS
     assert hosts[0].count_stored_entries() == stored_count
+
+
+def test_empty_host_fetches_many_entries_with_each_request(hosts, monkeypatch):
+    payloads = PAYLOADS + [b"%d" % index for index in range(len(PAYLOADS), 400)]
+    for index in range(len(PAYLOADS), len(payloads)):
+        hosts[0].append(4, index, payloads[index])
+    archive_on_hosts(hosts, range(3), 395, 400)
+    hosts[0].archive_path.unlink()
+    request_counts = Counter()
+
+    @wrap_function(monkeypatch, EtcdClient, "call_concurrently")
+    def call_concurrently(original, client, method, requests):
+        request_counts[method] += len(requests)
+        return original(client, method, requests)
+
+    for index in 0, 1, 0, 0:
+        exchange_entries(hosts[index], index)
+    assert is_archive_current(hosts[0])
+    assert max(request_counts["Range"], request_counts["Txn"]) < len(payloads) / 4
+    assert read_payloads(hosts[0]) == payloads
 
 
 def test_archive_of_another_history_is_neither_extended_nor_served(hosts):

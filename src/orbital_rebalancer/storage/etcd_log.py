@@ -52,6 +52,8 @@ SINGLE_REQUEST_BYTES = 2**20  # etcd refuses requests above 1.5 MiB by default.
 CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks are small.
 _CONCURRENT_CHUNK_COUNT = 32
 _CONCURRENT_ENTRY_COUNT = 16
+_ENTRIES_PER_RANGE = 32  # A response has at most this many values of SINGLE_REQUEST_BYTES.
+_MAX_OPERATION_COUNT = 128  # in one transaction, by etcd's default
 _MANIFEST_PAGE_SIZE = 1000
 _DELETED_RANGES_PER_TRANSACTION = 32  # etcd allows 128 operations.
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
@@ -214,9 +216,9 @@ class EtcdLog:
             first_index = entry.index + 1
             yield entry
         try:
-            for index, manifest in self._read_manifests(first_index, stop):
-                yield from self._read_chunks(iter([(index, manifest)]))
-                first_index = index + 1
+            for entry in self._read_chunks(self._read_manifests(first_index, stop)):
+                first_index = entry.index + 1
+                yield entry
         except LogCorruptError:
             if self.get_length() < stop:  # The log has been deleted.
                 raise
@@ -335,22 +337,45 @@ class EtcdLog:
                     ]
                     puts = []
 
-        requests = (rpc.TxnRequest(compare=[condition], success=puts) for puts in list_puts())
+        requests = (
+            rpc.TxnRequest(compare=[condition], success=puts) for puts in _join_puts(list_puts())
+        )
         while batch := list(islice(requests, _CONCURRENT_ENTRY_COUNT)):
             self._client.call_concurrently("Txn", batch)
 
     def _read_chunks(self, manifests: Iterator[tuple[int, _Manifest]]) -> Iterator[LogEntry]:
-        while batch := list(islice(manifests, _CONCURRENT_ENTRY_COUNT)):
-            prefixes = [self._build_chunk_prefix(*item) for item in batch]
-            requests = [_build_prefix_request(key, _CONCURRENT_CHUNK_COUNT) for key in prefixes]
-            responses = self._client.call_concurrently("Range", requests)
-            for (index, manifest), prefix, *page in zip(
-                batch, prefixes, requests, responses, strict=True
-            ):
-                payload = b"".join(chunk.value for chunk in self._scan_range(*page))
-                if xxhash.xxh3_128_hexdigest(payload) != manifest.digest:
-                    raise LogCorruptError(f"the chunks under {prefix.decode()} fail their checksum")
-                yield LogEntry(index, manifest.term, payload)
+        """The entries before an absent or malformed manifest are yielded before its error."""
+        batch = []
+        try:
+            for item in manifests:
+                batch.append(item)
+                if len(batch) == _ENTRIES_PER_RANGE:
+                    full_batch, batch = batch, []
+                    yield from self._read_chunk_range(full_batch)
+        except LogCorruptError:
+            yield from self._read_chunk_range(batch)
+            raise
+        yield from self._read_chunk_range(batch)
+
+    def _read_chunk_range(self, manifests: list[tuple[int, _Manifest]]) -> Iterator[LogEntry]:
+        """Read the entries of consecutive manifests, with one request if each has one chunk."""
+        if not manifests:
+            return
+        prefixes = [self._build_chunk_prefix(*item) for item in manifests]
+        request = rpc.RangeRequest(
+            key=prefixes[0], range_end=prefix_range_end(prefixes[-1]), limit=_ENTRIES_PER_RANGE
+        )
+        chunks = self._scan_range(request)
+        chunk = next(chunks, None)
+        for (index, manifest), prefix in zip(manifests, prefixes, strict=True):
+            values, stop_key = [], prefix_range_end(prefix)
+            while chunk is not None and chunk.key < stop_key:
+                if chunk.key.startswith(prefix):
+                    values.append(chunk.value)
+                chunk = next(chunks, None)
+            if xxhash.xxh3_128_hexdigest(payload := b"".join(values)) != manifest.digest:
+                raise LogCorruptError(f"the chunks under {prefix.decode()} fail their checksum")
+            yield LogEntry(index, manifest.term, payload)
 
     def read_terms(self) -> list[TermRecord]:
         # first_index is computed, not stored: storing it would make acquire_term conditional on
@@ -664,6 +689,19 @@ def _build_prefix_request(prefix: bytes, limit: int = 0) -> Any:
 
 def _build_put(key: bytes, value: bytes) -> Any:
     return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+def _join_puts(groups: Iterable[list[Any]]) -> Iterator[list[Any]]:
+    """Join consecutive groups of operations into transactions of up to CHUNK_BYTES."""
+    puts, byte_count = list[Any](), 0
+    for group in groups:
+        size = sum(put.ByteSize() for put in group)
+        if puts and (byte_count + size > CHUNK_BYTES or len(puts + group) > _MAX_OPERATION_COUNT):
+            yield puts
+            puts, byte_count = [], 0
+        puts, byte_count = puts + group, byte_count + size
+    if puts:
+        yield puts
 
 
 def _build_delete(start_key: bytes, end_key: bytes) -> Any:
