@@ -23,7 +23,7 @@ from orbital_rebalancer.records.history import (
     HostZeroSeen,
     UnscheduledFault,
 )
-from orbital_rebalancer.runtime.faults.history_scanner import HistoryScanner
+from orbital_rebalancer.runtime.faults.history_scanner import open_history_scanner
 from orbital_rebalancer.runtime.faults.injector import Injector
 from orbital_rebalancer.runtime.files.contact_file import ContactFile
 from orbital_rebalancer.runtime.files.history_writer import (
@@ -103,8 +103,7 @@ class Launcher:
         self._injector = None
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
-        names = host.job.world.node_names
-        self._scanner = HistoryScanner(host.history_path, host.topology.host_index, names)
+        self._scanner = open_history_scanner(host)
         self._subscribers: set[Connection] = set()
         self._tensors = TensorService(host, self._supervisor)
         self._term = 0

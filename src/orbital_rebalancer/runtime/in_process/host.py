@@ -12,7 +12,7 @@ from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.records.fault_set import FaultSet
 from orbital_rebalancer.records.history import EpochStarted, HistoryEvent
 from orbital_rebalancer.records.store import Gauge
-from orbital_rebalancer.runtime.faults.history_scanner import HistoryScanner
+from orbital_rebalancer.runtime.faults.history_scanner import open_history_scanner
 from orbital_rebalancer.runtime.faults.injector import StoreInjector
 from orbital_rebalancer.runtime.faults.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.files.contact_file import ContactFile
@@ -93,7 +93,7 @@ class InProcessHost(InProcessLoop):
         self.contacts = ContactFile(directory)
         self._tensors = TensorStore(directory.tensors)
         self._faults = FaultSet()
-        self._scanner = HistoryScanner(host.history_path, 0, job.world.node_names)
+        self._scanner = open_history_scanner(host)
         self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._injector = StoreInjector(host, self, self.history) if job.has_faults else None
         self._client, self._is_training = SharedClient(), False
