@@ -1,6 +1,9 @@
 """A scheduled fault explains the damage that it has caused, and no other."""
 
+from functools import partial
+
 import pytest
+from support.operation_counts import count_executed_lines
 
 from orbital_rebalancer.execution.fault_collector import FaultCollector
 from orbital_rebalancer.records.history import (
@@ -76,3 +79,16 @@ def test_disk_fault_counts_once_its_damage_is_applied():
     event = FaultInjected("row-0", "corrupt_disk", (0,), False, 5.0, 0.0)
     assert collect_faults(event).list_applied_faults() == []
     assert len(collect_faults(event, *CORRUPTION).list_applied_faults()) == 1
+
+
+def test_replay_of_the_history_is_linear_in_its_transfers():
+    events = [
+        event
+        for epoch in range(400)
+        for event in (
+            Stored(0, epoch, [(3 * epoch, 3 * epoch + 2)]),
+            Deleted(0, epoch, [(3 * epoch, 3 * epoch + 1)]),
+        )
+    ]
+    counts = [count_executed_lines(partial(collect_faults, *events[:stop])) for stop in (80, 800)]
+    assert counts[1] <= 10.5 * counts[0]

@@ -1,14 +1,11 @@
-"""Open bugs in the memory estimate, and in the work of `resume`."""
+"""Open bugs in the memory estimate."""
 
 import pytest
 from support.known_issues import guard_setup, mark_known_issue
-from support.orbit_jobs import wrap_function
 from support.table_jobs import write_scenario
 
-from orbital_rebalancer.execution import fault_collector
 from orbital_rebalancer.jobs.inputs import load_inputs
 from orbital_rebalancer.jobs.preview.estimates import estimate_memory_bytes, forecast_workload
-from orbital_rebalancer.records.history import Stored
 from orbital_rebalancer.scenario.loader import load_scenario
 
 LARGE_TILES = {
@@ -58,18 +55,3 @@ def test_memory_estimate_covers_the_measured_peak(tmp_path, settings, measured_m
         inputs = load_inputs(load_scenario(write_scenario(tmp_path, settings)))
         estimated_bytes = estimate_memory_bytes(inputs, forecast_workload(inputs))
     assert estimated_bytes >= 0.75 * measured_mib * 2**20
-
-
-@mark_known_issue("each replayed event of a store rebuilds all ranges of that store")
-def test_replay_of_the_history_is_linear_in_its_transfers(monkeypatch):
-    range_counts = []
-
-    @wrap_function(monkeypatch, fault_collector, "merge_ranges")
-    def merge_ranges(original, ranges):
-        range_counts.append(len(ranges))
-        return original(ranges)
-
-    events = [Stored(0, epoch, [(2 * epoch, 2 * epoch + 1)]) for epoch in range(400)]
-    with guard_setup():
-        fault_collector.FaultCollector(["sat0"]).add_events("host-0", events)
-    assert sum(range_counts) <= 20 * len(events)

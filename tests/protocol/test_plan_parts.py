@@ -73,7 +73,7 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
         assert [request[0] for request in part.receipt_requests] == inbound_ids.tolist()
         assert part.sample_counts == schedule.sample_counts[satellite].tolist()
         assert part.level_wh == committed.levels_wh[satellite]
-        assert part.owned == [], "no tile has changed its owner yet"
+        assert len(part.owned) == 0, "no tile has changed its owner yet"
 
 
 def test_each_part_has_the_tiles_that_its_satellite_owns_after_handoffs(prepared):

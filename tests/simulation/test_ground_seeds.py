@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 from support.orbit_jobs import wrap_function
 
-from orbital_rebalancer.base.ranges import merge_ranges
+from orbital_rebalancer.base.ranges import merge_ranges, unite_ranges
 from orbital_rebalancer.planning.ground import rounds
 from orbital_rebalancer.planning.ground.choice import SitePlanner
 from orbital_rebalancer.planning.leadership.lease_planner import build_idle_schedule
@@ -144,7 +144,7 @@ def test_checker_reports_a_satellite_that_trains_on_a_tile_of_the_ground(has_bug
 
         @wrap_function(monkeypatch, satellite, "select_owned")
         def select_owned(original, rows, initial_ranges, class_offsets):
-            return merge_ranges(original(rows, initial_ranges, class_offsets) + initial_ranges)
+            return unite_ranges(original(rows, initial_ranges, class_offsets), initial_ranges)
 
     codes = list_violation_codes(replace(job, planner=planner))
     assert codes == ({"trained-unowned-tile"} if has_bug else set())

@@ -50,7 +50,7 @@ def issue_receipt_before_sync(patch):
             store.transfer_buffer = effect.buffer or store.transfer_buffer
             return None
         if isinstance(effect, effects.GetHeldRanges):
-            return merge_ranges(store.held + getattr(self, "receipted", []))
+            return merge_ranges([*store.held, *getattr(self, "receipted", [])])
         result = original(self, effect)
         if isinstance(effect, effects.Send) and effect.kind == HopKind.REDUCE:
             self.receipted = []

@@ -2,13 +2,19 @@
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    RangeSet,
+    exclude_ranges,
+    subtract_ranges,
+    unite_ranges,
+)
 from orbital_rebalancer.records.facts import RealFault, ScheduledFault
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION, FaultSet
 from orbital_rebalancer.records.history import (
@@ -47,7 +53,7 @@ class _StoreState:
     stage: Literal["undiscovered", "discovered", "recovered"] | None = None
     """Of the last scheduled fault. A process that survives one discovers it at its next plan."""
     was_target: bool = False
-    expected_tiles: Ranges = field(default_factory=list)
+    expected_tiles: RangeSequence = ()
     """Tiles that only a Deleted event or a scheduled fault may remove."""
     journal_byte_count: int = 0
 
@@ -63,8 +69,8 @@ class _StoreState:
             case FaultApplied():
                 self.expected_tiles = event.intact_ranges
             case Deleted():
-                deleted = merge_ranges(event.ranges + event.set_aside_ranges)
-                self.expected_tiles = subtract_ranges(self.expected_tiles, deleted)
+                deleted = event.ranges + event.set_aside_ranges
+                self.expected_tiles = exclude_ranges(self.expected_tiles, deleted)
             case FileDamaged(error=str()):
                 return f"a disk error: {event.error}"
             case DiskDamaged(kind="replaced"):
@@ -92,11 +98,13 @@ class _StoreState:
             if isinstance(event, Recovered):
                 causes.append(self._find_loss(event.ranges))
                 self.stage = self.stage and "recovered"
-            self.expected_tiles = merge_ranges(self.expected_tiles + event.ranges)
+            self.expected_tiles = unite_ranges(self.expected_tiles, event.ranges)
         return next(filter(None, causes), None)
 
     def _find_loss(self, intact: Ranges | None) -> str | None:
-        if intact is not None and subtract_ranges(self.expected_tiles, merge_ranges(intact)):
+        if intact is not None and subtract_ranges(
+            self.expected_tiles, RangeSet.from_ranges(intact)
+        ):
             return "it lost tiles that no scheduled fault had damaged"
         return None
 

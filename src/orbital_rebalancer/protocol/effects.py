@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
+from orbital_rebalancer.base.ranges import RangeSequence
 from orbital_rebalancer.protocol.messages import (
     CallMessage,
     Conflict,
@@ -113,9 +114,9 @@ class MeasureLinks(Effect, frozen=True):
 class ReconcileStore(Effect, frozen=True):
     """Delete copies outside owned that arrived in an epoch <= base_epoch."""
 
-    owned: Ranges
+    owned: RangeSequence
     base_epoch: int
-    expected: Ranges | None = None
+    expected: RangeSequence | None = None
     """The tiles that the plan lists for this store, including missing ones. None means owned."""
 
 

@@ -3,7 +3,8 @@
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from functools import cache
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -63,7 +64,7 @@ class Part(NamedTuple):
     training: tuple[float, float] | None
     sample_counts: list[int]
     hops: list[Hop]
-    owned: list[tuple[int, ...]]
+    owned: IntArray
     """See retention.list_kept_ranges."""
     dispatches: bytearray
     """DISPATCH rows."""
@@ -106,6 +107,13 @@ def _narrow_integers(rows: IntArray) -> tuple[RecordArray, str]:
     """Return rows, which are not negative, in the smallest unsigned type, and a row's format."""
     dtype = np.min_scalar_type(rows.max(initial=0)).newbyteorder("<")
     return rows.astype(dtype), f"<{rows.shape[1]}{'BHIQ'[dtype.itemsize.bit_length() - 1]}"
+
+
+@cache
+def _build_row_type(row_format: str) -> np.dtype[Any]:
+    """Return the type of a row with a format of _narrow_integers."""
+    item_bytes = struct.calcsize(f"<{row_format[-1]}")
+    return np.dtype((f"<u{item_bytes}", (int(row_format[1:-1]),)))
 
 
 class RowTables(NamedTuple):
@@ -172,7 +180,7 @@ def build_parts(
         committed.captures or None,
     )
     range_firsts = range_counts.cumsum() - range_counts
-    owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]
+    owned = ranges.take(expand_ranges(range_firsts[satellites], range_counts[satellites]), axis=0)
     row_counts = np.column_stack(
         (hop_counts, range_counts[satellites], dispatch_counts, request_counts)
     )
@@ -218,7 +226,7 @@ def read_first_part(parts: PlanParts) -> Part:
         (start_s, end_s) if end_s > start_s else None,
         list(struct.unpack(parts.sample_count_format, parts.sample_counts)),
         list(map(Hop._make, _HOP.iter_unpack(parts.hops))),
-        list(struct.iter_unpack(parts.owned_format, parts.owned)),
+        np.frombuffer(parts.owned, _build_row_type(parts.owned_format)),
         parts.dispatches,
         list(_RECEIPT_REQUEST.iter_unpack(parts.receipt_requests)),
     )

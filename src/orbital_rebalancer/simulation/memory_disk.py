@@ -1,13 +1,14 @@
 """An in-memory disk that loses unsynced writes, tears them, and fails."""
 
 import errno
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
+from orbital_rebalancer.records.store import list_segments
 from orbital_rebalancer.runtime.faults.disk_faults import corrupt_directory
 
 
@@ -54,7 +55,7 @@ class MemoryDisk:
     def open_directory(self) -> None:
         self._is_replaced = False
 
-    def is_replaced(self) -> bool:
+    def is_replaced(self, names: Iterable[str] = ()) -> bool:
         return self._is_replaced
 
     def _get_file(self, name: str) -> MemoryFile:
@@ -64,6 +65,9 @@ class MemoryDisk:
 
     def list_files(self) -> list[str]:
         return list(self._files)
+
+    def list_segments(self) -> set[int]:
+        return set(list_segments(self.list_files()))
 
     def get_size(self, name: str) -> int:
         return len(self._get_file(name).data)

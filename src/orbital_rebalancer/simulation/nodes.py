@@ -194,12 +194,12 @@ class SimulatedSatellite(SimulatedNode):
 
     @property
     def held_ranges(self) -> Ranges:
-        return self._store.held
+        return list(self._store.held)
 
     def admit_effect(self, effect: effects.Effect) -> bool:
         self.reach_crash_point()
         if isinstance(effect, effects.ReconcileStore):
-            self._audit.add_plan(effect.owned)
+            self._audit.add_plan(list(effect.owned))
         return self.get_gate().admit_effect(effect)
 
     def read_contacts(self, first_index: int) -> RecordArray:

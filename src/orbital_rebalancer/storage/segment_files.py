@@ -1,7 +1,7 @@
 """A store's segment files. Each sync and each removal is recorded, for the checker."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from functools import partial
 from typing import NamedTuple
 
@@ -31,7 +31,6 @@ from orbital_rebalancer.records.store import (
     SEGMENTS_PER_EPOCH,
     SegmentAdded,
     get_segment_name,
-    list_segments,
 )
 from orbital_rebalancer.records.tiles import (
     CHECKSUM_BYTES,
@@ -88,8 +87,8 @@ class SegmentFiles:
         self.block_record_count = max(_BLOCK_BYTES // record_byte_count, 1)
         """How many records to read at a time."""
 
-    def list_segments(self) -> list[int]:
-        return list_segments(self._disk.list_files())
+    def list_segments(self) -> Set[int]:
+        return self._disk.list_segments()
 
     def reserve_segment(self, segment: int) -> None:
         """Never allocate segment or a lower number."""

@@ -1,13 +1,22 @@
 """Where a store's unreleased tiles are, as the journal's records define it."""
 
-from bisect import bisect_left
+from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    RangeSet,
+    count_tiles,
+    exclude_ranges,
+    merge_ranges,
+    subtract_ranges,
+    unite_ranges,
+)
 from orbital_rebalancer.records.store import (
     JournalRecord,
     SegmentAdded,
@@ -31,21 +40,33 @@ class Extent(NamedTuple):
 
 
 class TileIndex:
-    """Has one copy of a tile: the newest. It does not know whether that is readable."""
+    """Has one copy of a tile: the newest. It does not know whether that is readable.
+
+    A record changes only the extents that it overlaps, since a store gains some in each epoch.
+    """
 
     def __init__(self, initial_ranges: Ranges) -> None:
         self._initial_ranges = initial_ranges
         self.extents: list[Extent] = []
-        self.ranges: Ranges = []
+        self.ranges = RangeSet.from_ranges([])
         self.segments: dict[int, SegmentAdded] = {}
         """In the order of the journal. A segment stays until its file is known to be removed."""
+        self.released_segments: set[int] = set()
+        """The keys of segments that have no indexed tile."""
+        self.in_place_segments: set[int] = set()
+        """The keys of segments whose record has is_in_place."""
+        self._tile_counts: Counter[int] = Counter()
+        """The indexed tiles of each segment."""
         self.salvaged: dict[int, Ranges] = {}
         """The last SegmentSalvaged record of each source."""
         self.add_segment(SegmentAdded(0, 0, initial_ranges))
 
-    def _set_extents(self, extents: list[Extent]) -> None:
-        self.extents = extents
-        self.ranges = merge_ranges(extent[:2] for extent in extents)
+    def _add_tile_count(self, segment: int, tile_count: int) -> None:
+        self._tile_counts[segment] += tile_count
+        if self._tile_counts[segment]:
+            self.released_segments.discard(segment)
+        else:
+            self.released_segments.add(segment)
 
     def add_segment(self, record: SegmentAdded) -> None:
         if subtract_ranges(added := merge_ranges(record.ranges), self.ranges) != added:
@@ -56,29 +77,58 @@ class TileIndex:
                 extents[-1] = extents[-1]._replace(stop=stop)
             else:
                 extents.append(Extent(first, stop, record.segment, position, record.epoch))
-        self._set_extents(sorted(self.extents + extents))
+        for extent in extents:
+            insort(self.extents, extent)
+        self.ranges = unite_ranges(self.ranges, added)
+        self._add_tile_count(record.segment, count_tiles(record.ranges))
         if self.segments.pop(record.segment, None) and record.is_in_place:
             # build_records must also cover the tiles that only an earlier record has added.
             extents = [extent for extent in self.extents if extent.segment == record.segment]
             ranges, positions = [row[:2] for row in extents], [row.position for row in extents]
             record = replace(record, ranges=ranges, positions=positions)
         self.segments[record.segment] = record
+        self.in_place_segments.discard(record.segment)
+        if record.is_in_place:
+            self.in_place_segments.add(record.segment)
+
+    def remove_segment(self, segment: int) -> None:
+        """Forget one of released_segments."""
+        self.released_segments.remove(segment)
+        self.in_place_segments.discard(segment)
+        del self.segments[segment], self._tile_counts[segment]
 
     def remove_tiles(self, ranges: Ranges) -> None:
-        self._set_extents(
-            [
-                extent.clip_tiles(*bounds)
-                for extent in self.extents
-                for bounds in subtract_ranges([extent[:2]], ranges)
-            ]
-        )
+        for first, stop in ranges:
+            rows, kept = self._find_rows(first, stop), []
+            for extent in self.extents[rows]:
+                if extent.first < first:
+                    kept.append(extent.clip_tiles(extent.first, first))
+                if stop < extent.stop:
+                    kept.append(extent.clip_tiles(stop, extent.stop))
+                removed_count = min(stop, extent.stop) - max(first, extent.first)
+                self._add_tile_count(extent.segment, -removed_count)
+            self.extents[rows] = kept
+        self.ranges = exclude_ranges(self.ranges, ranges)
+
+    def _find_rows(self, first: int, stop: int) -> slice:
+        """Return the indices of the extents that overlap [first, stop)."""
+        index = bisect_left(self.extents, (first,))
+        index -= index > 0 and first < self.extents[index - 1].stop
+        return slice(index, bisect_left(self.extents, (stop,), index))
 
     def find_extents(self, first: int, stop: int) -> Iterator[Extent]:
         """Yield the extents' parts inside [first, stop)."""
-        index = max(bisect_left(self.extents, (first,)) - 1, 0)
-        for extent in self.extents[index : bisect_left(self.extents, (stop,))]:
-            if first < extent.stop:
-                yield extent.clip_tiles(max(first, extent.first), min(stop, extent.stop))
+        for extent in self.extents[self._find_rows(first, stop)]:
+            is_inside = first <= extent.first and extent.stop <= stop
+            yield (
+                extent
+                if is_inside
+                else extent.clip_tiles(max(first, extent.first), min(stop, extent.stop))
+            )
+
+    def list_extents(self, ranges: RangeSequence) -> list[Extent]:
+        """Return the extents' parts inside ranges."""
+        return [extent for bounds in ranges for extent in self.find_extents(*bounds)]
 
     def find_tile(self, tile_id: int) -> tuple[int, int]:
         """Return the segment and the position of tile_id, or -1 for both."""

@@ -3,18 +3,26 @@
 import contextlib
 import errno
 import math
+from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
+from itertools import filterfalse
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    RangeSet,
     contains_tiles,
     count_tiles,
+    exclude_ranges,
     intersect_ranges,
     list_tile_ids,
     merge_ranges,
+    split_ranges,
     subtract_ranges,
+    unite_ranges,
 )
 from orbital_rebalancer.records.history import (
     Deleted,
@@ -40,7 +48,7 @@ from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.journal import AccountCopy, Journal
 from orbital_rebalancer.storage.segment_files import SegmentFiles
-from orbital_rebalancer.storage.tile_index import TileIndex
+from orbital_rebalancer.storage.tile_index import Extent, TileIndex
 
 COMPACTION_EPOCH_COUNT = 256
 """It counts epochs, since a repeated epoch adds bytes, and must not change what a fault finds."""
@@ -83,14 +91,12 @@ class TileStore:
         self._index = TileIndex([])
         self._scrubbed_byte_count = 0
         self._staged: SegmentAdded | None = None
-        self.held: Ranges = []
+        self.held = RangeSet.from_ranges([])
         """The indexed tiles that are not set aside."""
         self.account: Account | None = None
         self.transfer_buffer = TransferBuffer()
         self.max_account_copy_bytes = 0
         """An account of up to this size is not synced. The caller makes account_copy durable."""
-        self._covered: tuple[Ranges, Ranges] = [], []
-        """The last owned ranges that included all indexed ones, and those."""
 
     @property
     def account_copy(self) -> AccountCopy | None:
@@ -100,7 +106,7 @@ class TileStore:
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index. If must_verify, read every tile."""
         self._files.initial_ranges, self._is_open, self._staged = initial_ranges, False, None
-        self.held = []
+        self.held = RangeSet.from_ranges([])
         has_lost_segments = self._rebuild_index()
         indexed = self._index.ranges
         self.held = self._find_intact(indexed, must_render=False) if must_verify else indexed
@@ -134,10 +140,10 @@ class TileStore:
                 index.salvaged[record.source] = record.tiles
             elif isinstance(record, TilesRemoved):
                 index.remove_tiles(record.ranges)
-        present = set(self._files.list_segments())
+        present = self._files.list_segments()
         known = [record for key, record in self._index.segments.items() if key in present]
         if has_lost_segments := any(record.segment not in index.segments for record in known):
-            unreleased = merge_ranges(index.ranges + self._index.ranges)
+            unreleased = unite_ranges(index.ranges, self._index.ranges)
             # A segment whose sync has revealed the damage still supersedes the known copies.
             last_known = max(self._index.segments)
             newer = [
@@ -159,20 +165,28 @@ class TileStore:
         self, has_bad_tiles: bool, segments: dict[int, Ranges] | None = None
     ) -> None:
         byte_count = self._journal.synced_byte_count if self._reports_damage else None
-        has_bad_tiles &= self._reports_damage
+        has_bad_tiles, held = has_bad_tiles and self._reports_damage, list(self.held)
         epoch = self.account.epoch if self.account and self._reports_damage else 0
         self._record_event(
-            Recovered(self._satellite, self.held, byte_count, has_bad_tiles, segments or {}, epoch)
+            Recovered(self._satellite, held, byte_count, has_bad_tiles, segments or {}, epoch)
         )
 
     def record_damage(self, name: str) -> None:
         """Record that the file name, which holds no indexed tile, is corrupt or absent."""
         self._record_event(FileDamaged(self._satellite, name))
 
-    def verify_disk(self) -> bool:
-        """Return whether a restart would find what was synced. If not, recover again."""
+    def verify_disk(self, buffer: TransferBuffer | None = None) -> bool:
+        """Return whether a restart would find what was synced. If not, recover again.
+
+        A receipt may follow for the tiles of buffer, by default transfer_buffer.
+        """
         if self._is_open:
-            if not self.disk.is_replaced():
+            names = (
+                get_segment_name(extent.segment)
+                for _, _, first, stop in (buffer or self.transfer_buffer).received
+                for extent in self._index.find_extents(first, stop)
+            )
+            if not self.disk.is_replaced(names):
                 return True
             self._record_event(DiskDamaged(self._satellite, "replaced"))
         had_tiles = bool(self.held)
@@ -275,7 +289,7 @@ class TileStore:
             self._append_records(account, must_sync=True)
 
     def reconcile_ownership(
-        self, owned: Ranges, base_epoch: int, expected: Ranges | None = None
+        self, owned: RangeSequence, base_epoch: int, expected: RangeSequence | None = None
     ) -> None:
         """Release the copies that are outside owned and arrived in an epoch <= base_epoch.
 
@@ -289,15 +303,16 @@ class TileStore:
         open_epoch = max(base_epoch + 1, self.account.epoch if self.account else 0)
         if self._staged is not None and self._staged.epoch < open_epoch:
             self._staged = None
-        if (owned, indexed := self._index.ranges) != self._covered:
-            if subtract_ranges(indexed, owned):
-                self._release_tiles(owned, base_epoch)
-            else:
-                self._covered = owned, indexed
+        self._release_tiles(owned, base_epoch)
         if self._staged is None:
             with contextlib.suppress(OSError):  # the next plan tries again
                 self._reread_tiles()
-                for segment in self._files.list_segments():
+                present, index = self._files.list_segments(), self._index
+                candidates = {
+                    *filterfalse(index.segments.__contains__, present),
+                    *(present & index.in_place_segments),
+                }
+                for segment in sorted(candidates):
                     is_closed = segment // SEGMENTS_PER_EPOCH < open_epoch
                     if is_closed and self._is_open and self._has_unindexed_records(segment):
                         self._reindex_segment(segment, owned, expected, base_epoch, open_epoch)
@@ -308,26 +323,29 @@ class TileStore:
             record.is_in_place and self._files.count_records(segment) > count_tiles(record.ranges)
         )
 
-    def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
+    def _release_tiles(self, owned: RangeSequence, base_epoch: int) -> None:
         """The record is synced. Otherwise a power loss could leave indexed tiles without a file."""
-        extents = self._index.extents
-        settled = merge_ranges(extent[:2] for extent in extents if extent.epoch <= base_epoch)
-        if surplus := subtract_ranges(settled, owned):
+        extents = self._index.list_extents(subtract_ranges(self._index.ranges, owned))
+        if surplus := merge_ranges(extent[:2] for extent in extents if extent.epoch <= base_epoch):
             set_aside = subtract_ranges(surplus, self.held)
             deleted = subtract_ranges(surplus, set_aside)
             self._record_event(Deleted(self._satellite, base_epoch, deleted, set_aside))
-            self._index.remove_tiles(surplus)
-            self.held = subtract_ranges(self.held, surplus)
+            self._change_index(partial(self._index.remove_tiles, surplus), surplus)
             self._append_records(TilesRemoved(surplus), must_sync=True)
             self._remove_released_segments()
 
+    def _change_index(self, apply_change: Callable[[], None], changed: Ranges) -> None:
+        """Call apply_change, which adds or removes the tiles in changed, and update held."""
+        set_aside = subtract_ranges(subtract_ranges(self._index.ranges, self.held), changed)
+        apply_change()
+        self.held = exclude_ranges(self._index.ranges, set_aside)
+
     def _remove_released_segments(self) -> None:
-        released = [key for key, ranges in self._index.group_ranges().items() if not ranges]
-        if not released:
+        if not (released := sorted(self._index.released_segments)):
             return
         set_aside = subtract_ranges(self._index.ranges, self.held)
         with contextlib.suppress(OSError):  # the next release tries again
-            present = set(self._files.list_segments())
+            present = self._files.list_segments()
             for segment in released:
                 with contextlib.suppress(OSError):
                     # _reindex_segment removes the others, once they cannot have a missing tile.
@@ -335,7 +353,7 @@ class TileStore:
                     may_be_needed = intersect_ranges(merge_ranges(record.ranges), set_aside)
                     if segment in present and not (record.is_in_place or may_be_needed):
                         self._files.remove_segment(segment)
-                    del self._index.segments[segment]
+                    self._index.remove_segment(segment)
 
     def _reread_tiles(self) -> None:
         set_aside = subtract_ranges(self._index.ranges, self.held)
@@ -344,11 +362,16 @@ class TileStore:
             and (found := self._find_intact(set_aside, must_render=True))
             and self.verify_disk()
         ):
-            self.held = merge_ranges(self.held + found)
+            self.held = unite_ranges(self.held, found)
             self._record_recovery(has_bad_tiles=True)
 
     def _reindex_segment(
-        self, segment: int, owned: Ranges, expected: Ranges, base_epoch: int, epoch: int
+        self,
+        segment: int,
+        owned: RangeSequence,
+        expected: RangeSequence,
+        base_epoch: int,
+        epoch: int,
     ) -> None:
         """Index the unreleased tiles of a segment whose record is lost or was never written.
 
@@ -362,8 +385,9 @@ class TileStore:
         salvaged = self._index.salvaged.get(segment, [])
         released = subtract_ranges(salvaged, self._index.ranges)
         kept = subtract_ranges(intersect_ranges(found, owned) if is_settled else found, released)
-        newer = merge_ranges(row[:2] for row in self._index.extents if row.epoch >= arrival_epoch)
-        duplicates = intersect_ranges(intersect_ranges(kept, newer), self.held)
+        extents = self._index.list_extents(kept)
+        newer = merge_ranges(row[:2] for row in extents if row.epoch >= arrival_epoch)
+        duplicates = intersect_ranges(newer, self.held)
         if duplicates and self.read_tiles(duplicates) is None:
             return  # the store may have recovered, so the next plan starts again
         needed = subtract_ranges(kept, intersect_ranges(newer, self.held))
@@ -433,13 +457,13 @@ class TileStore:
         if not damaged:
             return records
         if self.verify_disk():
-            self.held = subtract_ranges(self.held, damaged)
+            self.held = exclude_ranges(self.held, damaged)
             self._record_recovery(has_bad_tiles=True)
         return None
 
     def _repair_references(self, damaged: Ranges) -> bool:
         """Return whether segment 0 has tiles of damaged, and has been repaired."""
-        extents = (extent for bounds in damaged for extent in self._index.find_extents(*bounds))
+        extents = self._index.list_extents(damaged)
         return any(extent.segment == 0 for extent in extents) and self._files.repair_references()
 
     def stage_tiles(
@@ -463,7 +487,7 @@ class TileStore:
                 return False
         staged = self._staged
         new_ranges = self._find_new_ranges(incoming, staged)
-        if count_tiles(self.held + staged.ranges + new_ranges) > max_tile_count:
+        if count_tiles(self.held) + count_tiles(staged.ranges + new_ranges) > max_tile_count:
             return False
         try:
             for first, stop in new_ranges:
@@ -513,40 +537,37 @@ class TileStore:
         if is_synced and records:
             is_synced = self._is_open and self._append_records(*records, must_sync=True)
         # A receipt may follow even for tiles that were synced earlier.
-        if not self.verify_disk() or not is_synced:
+        if not self.verify_disk(buffer) or not is_synced:
             return False
         self.transfer_buffer = buffer or self.transfer_buffer
         if added is not None:
-            self._index.add_segment(added)
-            self.held = merge_ranges(self.held + added.ranges)
+            self._change_index(partial(self._index.add_segment, added), merge_ranges(added.ranges))
         return True
 
-    def _find_intact(self, ranges: Ranges, must_render: bool) -> Ranges:
+    def _find_intact(self, ranges: RangeSequence, must_render: bool) -> RangeSet:
         """Return the tiles in ranges whose indexed copy verifies.
 
         Unless must_render, a reference is not compared with its pixels, which every read does.
         """
-        present, step = set(self._files.list_segments()), self._files.block_record_count
-        stored: Ranges = []
-        referenced: Ranges = []
-        for bounds in ranges:
-            for first, stop, segment, position, _ in self._index.find_extents(*bounds):
-                if segment in present and self._files.holds_references(segment):
-                    tile_ids = np.arange(first, stop)
-                    is_intact = self._files.verify_references(position, tile_ids)
-                    (stored if must_render else referenced).extend(
-                        list_id_runs(tile_ids[is_intact])
-                    )
-                elif segment in present:
-                    stored.append((first, stop))
-        candidates = merge_ranges(stored)
+        present = self._files.list_segments()
+        candidates: Ranges = []
+        intact: Ranges = []
+        stored: dict[int, list[Extent]] = defaultdict(list)
+        for extent in self._index.list_extents(ranges):
+            if extent.segment in present and self._files.holds_references(extent.segment):
+                tile_ids = np.arange(extent.first, extent.stop)
+                is_intact = self._files.verify_references(extent.position, tile_ids)
+                (candidates if must_render else intact).extend(list_id_runs(tile_ids[is_intact]))
+            elif extent.segment in present:
+                stored[extent.segment].append(extent)
+        # In the order of the files, so that each one is opened once.
+        candidates += [extent[:2] for extents in stored.values() for extent in extents]
         damaged = [
             bounds
-            for first, stop in candidates
-            for start in range(first, stop, step)
-            for bounds in self._read_verified([(start, min(start + step, stop))])[1]
+            for block in split_ranges(candidates, self._files.block_record_count)
+            for bounds in self._read_verified(block)[1]
         ]
-        return merge_ranges(referenced + subtract_ranges(candidates, merge_ranges(damaged)))
+        return exclude_ranges(intact + candidates, damaged)
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""

@@ -9,7 +9,7 @@ from numpy.random.bit_generator import ISeedSequence
 from numpy.typing import DTypeLike, NDArray
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
-from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, select_window
+from orbital_rebalancer.base.ranges import RangeSequence, RangeSet, merge_ranges
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.training.client_round import ClientInput, ClientResult, UpdateFunction
@@ -29,7 +29,7 @@ class _HashedSeed(ISeedSequence):
 
 
 def sample_tiles(
-    usable: Ranges, class_offsets: Sequence[int], quotas: Sequence[int], rng: np.random.Generator
+    usable: RangeSet, class_offsets: Sequence[int], quotas: Sequence[int], rng: np.random.Generator
 ) -> list[int]:
     """Return the sorted ids of a cyclic window of each class.
 
@@ -38,11 +38,13 @@ def sample_tiles(
     tile_ids: list[int] = []
     for class_index, quota in enumerate(quotas):
         if quota:
-            candidates = clip_ranges(usable, *class_offsets[class_index : class_index + 2])
-            candidate_count = count_tiles(candidates)
-            offset = int(rng.random() * candidate_count)
-            for bounds in select_window(candidates, offset, min(quota, candidate_count)):
-                tile_ids += range(*bounds)
+            first = usable.count_lower_ids(class_offsets[class_index])
+            candidate_count = usable.count_lower_ids(class_offsets[class_index + 1]) - first
+            offset, count = int(rng.random() * candidate_count), min(quota, candidate_count)
+            wrapped_count = max(offset + count - candidate_count, 0)
+            tile_ids += usable.list_ids(first + offset, count - wrapped_count)
+            if wrapped_count:
+                tile_ids += usable.list_ids(first, wrapped_count)
     return sorted(tile_ids)
 
 
@@ -82,7 +84,7 @@ class LocalStep:
         self._table = ReplayTable.from_state(client_state)
         self._rng: np.random.Generator | None = None
         """The generator after the last draw_tiles, until training has used it."""
-        self._usable: Ranges = []
+        self._usable: RangeSequence = []
 
     @property
     def sample_counts(self) -> list[int]:
@@ -92,9 +94,9 @@ class LocalStep:
             counts[label] += 1
         return counts
 
-    def draw_tiles(self, usable: Ranges) -> Ranges:
+    def draw_tiles(self, usable: RangeSequence) -> Ranges:
         """Return at most quotas[c] tiles of each class c. Replay may substitute other classes."""
-        self._usable = usable
+        self._usable = usable = RangeSet.from_ranges(usable)
         seed: Any = _HashedSeed(b"%d %d %d" % self._key)  # NumPy's stubs omit ISeedSequence
         self._rng = rng = np.random.Generator(np.random.PCG64(seed))
         tile_ids = sample_tiles(usable, self._class_offsets, self._quotas, rng)

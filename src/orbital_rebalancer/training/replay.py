@@ -11,8 +11,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
-from orbital_rebalancer.base.ranges import contains_tiles, subtract_ranges
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    contains_tiles,
+    exclude_ranges,
+)
 from orbital_rebalancer.training.server_state import ServerState
 
 ERROR_FLOOR = 0.015
@@ -37,12 +41,12 @@ class ReplayRound(NamedTuple):
     def find_labels(self, tile_ids: Iterable[int]) -> list[int]:
         return [bisect_right(self.class_offsets, tile_id) - 1 for tile_id in tile_ids]
 
-    def select_planned(self, ranges: Ranges) -> Ranges:
+    def select_planned(self, ranges: RangeSequence) -> RangeSequence:
         """The loss of a class that the round does not plan for is not defined."""
         if all(self.class_counts):
             return ranges
         classes = zip(pairwise(self.class_offsets), self.class_counts, strict=True)
-        return subtract_ranges(ranges, [bounds for bounds, count in classes if not count])
+        return exclude_ranges(ranges, [bounds for bounds, count in classes if not count])
 
     def list_replaceable_draws(self, sorted_ids: Sequence[int]) -> tuple[list[int], int]:
         """Return their indices, and the number of draws to which share applies.
@@ -81,7 +85,7 @@ class ReplayTable(NamedTuple):
     def substitute_tiles(
         self,
         sorted_ids: list[int],
-        usable: Ranges,
+        usable: RangeSequence,
         replay_round: ReplayRound,
         rng: np.random.Generator,
     ) -> list[int]:
@@ -96,7 +100,7 @@ class ReplayTable(NamedTuple):
         if not count_repeats(len(self.tile_ids)):
             return sorted_ids
         drawn = [(tile_id, tile_id + 1) for tile_id in sorted_ids]
-        allowed = subtract_ranges(replay_round.select_planned(usable), drawn)
+        allowed = exclude_ranges(replay_round.select_planned(usable), drawn)
         candidates = contains_tiles(allowed, self.tile_ids).nonzero()[0]
         if not (count := count_repeats(len(candidates))):
             return sorted_ids

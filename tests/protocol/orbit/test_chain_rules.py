@@ -16,7 +16,7 @@ from support.orbit_jobs import (
     wrap_function,
 )
 
-from orbital_rebalancer.base.ranges import merge_ranges
+from orbital_rebalancer.base.ranges import unite_ranges
 from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter
 from orbital_rebalancer.protocol.leading.attempt import ConflictError
@@ -148,7 +148,7 @@ def test_former_owner_does_not_train_on_its_retained_copy(tmp_path, monkeypatch)
 
     @wrap_function(monkeypatch, satellite, "select_owned")
     def treat_every_copy_as_owned(original, rows, *args):
-        return merge_ranges(original(rows, *args) + [row[:2] for row in rows])
+        return unite_ranges(original(rows, *args), map(tuple, rows[:, :2].tolist()))
 
     assert "trained-unowned-tile" in get_violation_codes(run_job(job))
 

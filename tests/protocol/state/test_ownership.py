@@ -58,7 +58,7 @@ def test_assignments_match_per_tile_arrays(seed):
         for version in ownership, replace(ownership, is_changed=None):
             ranges, range_counts = version.changed_ranges
             for owner, rows in enumerate(np.split(ranges, range_counts.cumsum()[:-1])):
-                owned = select_owned(rows.tolist(), tiles.initial_ranges[owner], offsets)
+                owned = select_owned(rows, tiles.initial_ranges[owner], offsets)
                 tile_ids = [tile_id for row in owned for tile_id in range(*row)]
                 assert tile_ids == np.flatnonzero(tiles.owners == owner).tolist()
 

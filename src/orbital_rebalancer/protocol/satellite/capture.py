@@ -15,6 +15,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import (
+    RangeSequence,
     contains_tiles,
     count_tiles,
     intersect_ranges,
@@ -86,7 +87,7 @@ class Camera:
         """Return the captures from first_number on that were stored, even if they are lost."""
         return intersect_ranges(self.list_tiles(first_number), self._log.outcomes.stored)
 
-    def list_newest_tiles(self, first_number: int, held: Ranges, count: int) -> Ranges:
+    def list_newest_tiles(self, first_number: int, held: RangeSequence, count: int) -> Ranges:
         """Return the last count captures in held, among those from first_number on."""
         tile_ids = self._tile_ids[first_number:]
         return list_id_runs(np.sort(tile_ids[contains_tiles(held, tile_ids)][::-1][:count]))
@@ -133,8 +134,8 @@ class Camera:
         held = yield GetHeldRanges()
         tile_ids = self._tile_ids[numbers][~self._find_missed(numbers, time_s)]
         tile_ids = np.concatenate((unlogged_ids, tile_ids))
-        decided = merge_ranges(held + self._log.outcomes.skipped)
-        tile_ids = tile_ids[~contains_tiles(decided, tile_ids)]
+        tile_ids = tile_ids[~contains_tiles(held, tile_ids)]
+        tile_ids = tile_ids[~contains_tiles(self._log.outcomes.skipped, tile_ids)]
         free_count = int(max(min(capacity - count_tiles(held), len(tile_ids)), 0))
         if ranges := list_id_runs(np.sort(tile_ids[:free_count])):
             for first, stop in ranges:
@@ -148,7 +149,7 @@ class Camera:
         self._log_outcomes(held, skipped)
         return is_stored
 
-    def _log_outcomes(self, held: Ranges, skipped: Ranges) -> None:
+    def _log_outcomes(self, held: RangeSequence, skipped: Ranges) -> None:
         """Log the captures in held as stored, and add skipped."""
         known = self._log.outcomes
         stored = merge_ranges(known.stored + intersect_ranges(self.list_tiles(0), held))
@@ -157,7 +158,7 @@ class Camera:
             self._log.write_outcomes(outcomes)
 
     def count_destroyed_tiles(
-        self, first_number: int, retry_number: int, held: Ranges, time_s: float
+        self, first_number: int, retry_number: int, held: RangeSequence, time_s: float
     ) -> int:
         """Count the stored captures from first_number on that store_tiles will not store again.
 
@@ -170,7 +171,7 @@ class Camera:
         return count_tiles(absent) - int(contains_tiles(absent, retried_ids).sum())
 
     def build_report(
-        self, first_number: int, stop_number: int, stored: Ranges, time_s: float
+        self, first_number: int, stop_number: int, stored: RangeSequence, time_s: float
     ) -> CaptureReport | None:
         """Report the captures in [first_number, stop_number), or as many of the first as fit."""
         if stop_number <= first_number:

@@ -8,7 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.base.ranges import subtract_ranges
+from orbital_rebalancer.base.ranges import RangeSequence, exclude_ranges, subtract_ranges
 from orbital_rebalancer.protocol.effects import (
     Effects,
     GetHeldRanges,
@@ -63,7 +63,7 @@ class RoundAssignment(NamedTuple):
 
     header: PlanHeader
     broadcast: ByteArray
-    owned: Ranges
+    owned: RangeSequence
     quotas: list[int]
     """At most quotas[c] tiles are drawn from class c. Replay may replace one with another class."""
     end_s: float
@@ -88,7 +88,7 @@ def train_round(
     step = LocalStep(model, recipe, broadcast, draw, client_state)
     while records is None:  # each failed read removes the corrupt tiles from the store
         lost = subtract_ranges(owned, (yield GetHeldRanges()))
-        ranges = step.draw_tiles(subtract_ranges(owned, lost) if lost else owned)
+        ranges = step.draw_tiles(exclude_ranges(owned, lost))
         if not ranges:
             return None
         records = yield ReadTiles(ranges, end_s)

@@ -11,14 +11,17 @@ import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
+    RangeSet,
     clip_ranges,
     count_tiles,
+    exclude_ranges,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
+    unite_ranges,
 )
 from orbital_rebalancer.base.spill import Block, SpillBuffer
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -88,6 +91,7 @@ from orbital_rebalancer.protocol.state.retention import (
     RELEASED,
     RETAINED,
     UNVERIFIED,
+    list_status_rows,
     select_owned,
     select_ranges,
     select_stale_releases,
@@ -161,25 +165,27 @@ class EpochResult:
 class ListedTiles(NamedTuple):
     """The ranges of each status in rows, which most plans repeat. See retention.py."""
 
-    rows: list[tuple[int, ...]]
-    owned: Ranges
+    rows: IntArray
+    owned: RangeSet
     retained: Ranges
     reclaimable: Ranges
     released: Ranges
     unverified: Ranges
-    expected: Ranges
+    expected: RangeSet
     """What the store should hold."""
     capture_count: int
     """The satellite's captures that the plan's chain covers."""
 
     @staticmethod
-    def from_rows(rows: list[tuple[int, ...]], config: SatelliteConfig) -> "ListedTiles":
+    def from_rows(rows: IntArray, config: SatelliteConfig) -> "ListedTiles":
         owned = select_owned(rows, config.initial_ranges, config.class_offsets)
+        others = list_status_rows(rows)
         retained, reclaimable, released, unverified = (
-            select_ranges(rows, status) for status in (RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
+            select_ranges(others, status)
+            for status in (RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED)
         )
-        expected = merge_ranges(owned + retained + reclaimable)
-        count = count_tiles(select_ranges(rows, CAPTURE_COUNT))
+        expected = unite_ranges(owned, retained + reclaimable)
+        count = count_tiles(select_ranges(others, CAPTURE_COUNT))
         ranges = owned, retained, reclaimable, released, unverified, expected
         return ListedTiles(rows, *ranges, count)
 
@@ -192,7 +198,7 @@ class Execution:
     part: Part
     previous_account: Account | None
     tiles: ListedTiles
-    trainable: Ranges
+    trainable: RangeSet
     """Without uncommitted restorations, which only a repeated epoch would already hold."""
     reduce_hop: Hop
     training: tuple[float, float] | None
@@ -230,7 +236,7 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
-        self._tiles = ListedTiles.from_rows([], config)
+        self._tiles = ListedTiles.from_rows(np.empty((0, 2), np.int64), config)
         self._early_tag = self.tag
         self._early_events: deque[StreamMessage | Timeout | Tick | Block] = deque()
         """Of _early_tag, the newest tag whose plan has not arrived. A Block is a TileChunk."""
@@ -491,8 +497,8 @@ class SatelliteMachine:
         if plan.first_piece is not None:
             yield from model_relay.receive_first_piece(plan.first_piece)
 
-        if part.owned != self._tiles.rows:
-            self._tiles = ListedTiles.from_rows(part.owned, config)
+        if not np.array_equal(part.owned, self._tiles.rows):
+            self._tiles = ListedTiles.from_rows(part.owned.astype(np.int64), config)
         tiles, buffer = (
             self._tiles,
             drop_settled((yield GetTransferBuffer()), part.receipt_requests),
@@ -520,7 +526,7 @@ class SatelliteMachine:
             part=part,
             previous_account=previous_account,
             tiles=tiles,
-            trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,
+            trainable=exclude_ranges(owned, unsettled),
             reduce_hop=reduce_hop,
             training=training,
             tile_relay=tile_relay,
@@ -595,11 +601,11 @@ class SatelliteMachine:
         camera = self._config.camera
         return camera.list_tiles(self._tiles.capture_count) if camera else []
 
-    def _add_lost_captures(self, held: Ranges) -> Ranges:
+    def _add_lost_captures(self, held: RangeSet) -> RangeSet:
         """Return held with the captures that were stored, and that the chain does not cover."""
         if (camera := self._config.camera) is None:
             return held
-        return merge_ranges(held + camera.list_stored_tiles(self._tiles.capture_count))
+        return unite_ranges(held, camera.list_stored_tiles(self._tiles.capture_count))
 
     def _list_excess_captures(self, execution: Execution) -> Effects[Ranges]:
         """Return the newest captures that occupy the storage of the chain's missing tiles.
@@ -615,12 +621,12 @@ class SatelliteMachine:
         added = merge_ranges(
             [receipt[2:] for receipt in buffer.received] + self._list_new_captures()
         )
-        tile_count = count_tiles(merge_ranges(tiles.owned + intersect_ranges(added, held)))
+        tile_count = count_tiles(unite_ranges(tiles.owned, intersect_ranges(added, held)))
         if (excess_count := tile_count - config.max_tile_count) <= 0:
             return []
         return config.camera.list_newest_tiles(tiles.capture_count, held, math.ceil(excess_count))
 
-    def _report_captures(self, held: Ranges, time_s: float) -> CaptureReport | None:
+    def _report_captures(self, held: RangeSet, time_s: float) -> CaptureReport | None:
         if (camera := self._config.camera) is None or self._account is None:
             return None
         stop_number = min(self._account.capture_count, camera.count_due_captures(time_s))
@@ -633,7 +639,7 @@ class SatelliteMachine:
         base_epoch = lease.delivered_epoch if lease else plan.tag.epoch - 1
         if base_epoch >= account.delivered_epoch:
             unreleased, pins = self._list_unreleased(tiles), account.pins.values()
-            kept = merge_ranges(chain(tiles.owned, unsettled, tiles.retained, unreleased, *pins))
+            kept = unite_ranges(tiles.owned, chain(unsettled, tiles.retained, unreleased, *pins))
             yield ReconcileStore(kept, base_epoch, tiles.expected)
 
     def _list_unreleased(self, tiles: ListedTiles) -> Ranges:
@@ -756,7 +762,7 @@ class SatelliteMachine:
         captures = None
         if is_pinned or not excess:
             stored = self._add_lost_captures(held)
-            kept = subtract_ranges(stored, excess) if excess else stored
+            kept = exclude_ranges(stored, excess) if excess else stored
             captures = self._report_captures(kept, execution.plan.time_s)
         if captures:
             tiles = tiles + intersect_ranges(captures.tiles, held)
@@ -785,16 +791,15 @@ class SatelliteMachine:
         )
 
     def _list_unlisted_copies(
-        self, execution: Execution, buffer: TransferBuffer, held: Ranges
+        self, execution: Execution, buffer: TransferBuffer, held: RangeSet
     ) -> Ranges:
         """Return the copies that a closed transfer, another fork or an old disk has left here."""
         if self._config.has_archive or held == execution.tiles.owned:
             return []
         received = drop_settled(buffer, execution.part.receipt_requests).received
-        listed = chain(
-            execution.tiles.owned, execution.tiles.retained, (receipt[2:] for receipt in received)
-        )
-        return subtract_ranges(held, merge_ranges(chain(listed, self._list_new_captures())))
+        listed = chain(execution.tiles.retained, (receipt[2:] for receipt in received))
+        unowned = subtract_ranges(held, execution.tiles.owned)
+        return subtract_ranges(unowned, merge_ranges(chain(listed, self._list_new_captures())))
 
     def _pin_tiles(self, execution: Execution, excess_captures: Ranges) -> Effects[bool]:
         """Before a report: keep the tiles that only some forks will own from being deleted."""

@@ -6,7 +6,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    clip_ranges,
+    count_tiles,
+    exclude_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.protocol.effects import Effects, StageTiles
 from orbital_rebalancer.protocol.satellite.tile_stream import slice_fragments
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, MAX_RECEIPT_COUNT
@@ -34,7 +41,7 @@ def drop_settled(buffer: TransferBuffer, requests: ReceiptRequests) -> TransferB
 
 
 def list_receipts(
-    buffer: TransferBuffer, requests: ReceiptRequests, held: Ranges
+    buffer: TransferBuffer, requests: ReceiptRequests, held: RangeSequence
 ) -> tuple[list[tuple[int, int, int]], Ranges]:
     """Return NodeReport.receipts for requests, and the whole tiles that they may cover."""
     if not requests:
@@ -82,16 +89,16 @@ class TileInbox:
         self.partial_tiles = {tile.transfer_id: tile for tile in buffer.partial_tiles}
         self._epoch, self._record_byte_count = epoch, record_byte_count
         self.added = list(buffer.added) if buffer.epoch == epoch else []
-        self._earlier_tiles: Ranges = []
+        self._earlier_tiles: RangeSequence = []
         self._quotas: dict[StreamKey, float] = {}
 
-    def allocate_storage(self, held: Ranges, fragment_counts: dict[StreamKey, int]) -> None:
+    def allocate_storage(self, held: RangeSequence, fragment_counts: dict[StreamKey, int]) -> None:
         """Divide the free storage among the streams, so that their order of arrival is irrelevant.
 
         No leader knows every copy that a satellite keeps, so a plan may exceed the storage. The
         newest streams go first, since only the last span of a tile completes it.
         """
-        self._earlier_tiles = subtract_ranges(held, self.added)
+        self._earlier_tiles = exclude_ranges(held, self.added)
         free_count = max(self._max_tile_count - count_tiles(self._earlier_tiles), 0)
         for key, fragment_count in sorted(fragment_counts.items(), reverse=True):
             self._quotas[key] = min(-(-fragment_count // FRAGMENT_COUNT), free_count)

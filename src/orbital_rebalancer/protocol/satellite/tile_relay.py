@@ -4,7 +4,13 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    RangeSequence,
+    clip_ranges,
+    merge_ranges,
+    subtract_ranges,
+    unite_ranges,
+)
 from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles, Send, SyncTiles
 from orbital_rebalancer.protocol.messages import Tag, TileChunk
 from orbital_rebalancer.protocol.plan_parts import Hop, list_hops
@@ -31,7 +37,7 @@ class RelayScope(NamedTuple):
     tile_bits: float
     record_byte_count: int
     max_tile_count: float
-    reserved: Ranges = []  # noqa: RUF012
+    reserved: RangeSequence = ()
     """Tiles that keep their storage even while they are missing."""
 
 
@@ -92,7 +98,7 @@ class TileRelay:
             for key, (_, first, stop) in self.inbound.items()
             if key not in self._streams
         }:
-            held = merge_ranges((yield GetHeldRanges()) + self.scope.reserved)
+            held = unite_ranges((yield GetHeldRanges()), self.scope.reserved)
             self._inbox.allocate_storage(held, fragment_counts)
         for (epoch, transfer, _), fragments in sorted(self._spool.items()):
             yield from self._forward_fragments((epoch, transfer), fragments)

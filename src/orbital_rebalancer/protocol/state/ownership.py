@@ -67,30 +67,37 @@ class Ownership:
 
     def assign_ranges(self, rows: RecordArray, owners: IntArray, is_missing: bool) -> "Ownership":
         """Return the map after the disjoint [first, stop) rows pass to owners, which are nodes."""
-        if len(rows) == 0:
+        is_used = rows["first"] < rows["stop"]
+        if not is_used.any():
             return self
-        order, owners = rows["first"].argsort(), np.minimum(owners, self.satellite_count)
-        firsts, stops = rows["first"][order], rows["stop"][order]
-        bounds = np.sort(np.concatenate((self.bounds, firsts, stops)), kind="stable")
-        starts = bounds[:-1][bounds[:-1] < bounds[1:]]
-        intervals = self.bounds.searchsorted(starts, "right") - 1
-        matches = firsts.searchsorted(starts, "right") - 1
-        is_assigned = (matches >= 0) & (starts < stops[matches])
-        next_owners = np.where(is_assigned, owners[order][matches], self.owners[intervals])
-        next_missing = np.where(is_assigned, is_missing, self.is_missing[intervals])
-        is_kept = np.ones(len(starts), bool)
-        is_kept[1:] = np.diff(self._compute_groups(starts, next_owners, next_missing)) != 0
-        is_changed, is_moved = self._get_changes().copy(), next_owners != self.owners[intervals]
-        classes = self.class_offsets.searchsorted(starts[is_moved], "right") - 1
-        for nodes in self.owners[intervals[is_moved]], next_owners[is_moved]:
+        firsts, stops = rows["first"][is_used], rows["stop"][is_used]
+        # The map has a row for each transfer so far, so it is neither sorted nor searched whole.
+        cuts = np.unique(np.concatenate((firsts, stops)))
+        cuts = cuts[self.bounds[self.bounds.searchsorted(cuts)] != cuts]
+        indices = self.bounds.searchsorted(cuts)
+        bounds = np.insert(self.bounds, indices, cuts)
+        next_owners = np.insert(self.owners, indices, self.owners[indices - 1])
+        next_missing = np.insert(self.is_missing, indices, self.is_missing[indices - 1])
+        first_indices = bounds.searchsorted(firsts)
+        counts = bounds.searchsorted(stops) - first_indices
+        assigned = expand_ranges(first_indices, counts)
+        owners = np.minimum(owners[is_used], self.satellite_count).repeat(counts)
+        is_changed, is_moved = self._get_changes().copy(), owners != next_owners[assigned]
+        classes = self.class_offsets.searchsorted(bounds[assigned[is_moved]], "right") - 1
+        for nodes in next_owners[assigned[is_moved]], owners[is_moved]:
             is_satellite = nodes < self.satellite_count
             is_changed[nodes[is_satellite], classes[is_satellite]] = True
+        next_owners[assigned], next_missing[assigned] = owners, is_missing
+        is_kept = np.ones(len(bounds), bool)
+        is_kept[1:-1] = next_owners[1:] != next_owners[:-1]
+        is_kept[1:-1] |= next_missing[1:] != next_missing[:-1]
+        is_kept[bounds.searchsorted(self.class_offsets)] = True
         return Ownership(
             self.satellite_count,
             self.class_offsets,
-            np.append(starts[is_kept], self.bounds[-1]),
-            next_owners[is_kept],
-            next_missing[is_kept],
+            bounds[is_kept],
+            next_owners[is_kept[:-1]],
+            next_missing[is_kept[:-1]],
             is_changed,
         )
 
@@ -98,9 +105,10 @@ class Ownership:
         shape = self.satellite_count, len(self.class_offsets) - 1
         return np.ones(shape, bool) if self.is_changed is None else self.is_changed
 
-    def _compute_groups(self, firsts: IntArray, owners: IntArray, missing: BoolArray) -> IntArray:
-        classes = self.class_offsets.searchsorted(firsts, "right") - 1
-        return self._get_group(missing, owners, classes)
+    def _compute_classes(self) -> IntArray:
+        """Return the class of each interval."""
+        counts = np.diff(self.bounds.searchsorted(self.class_offsets))
+        return np.arange(len(counts)).repeat(counts)
 
     def _get_group(self, missing: BoolArray, owners: IntArray, classes: IntArray) -> IntArray:
         class_count = len(self.class_offsets) - 1
@@ -108,7 +116,7 @@ class Ownership:
 
     @cached_property
     def _groups(self) -> IntArray:
-        return self._compute_groups(self.bounds[:-1], self.owners, self.is_missing)
+        return self._get_group(self.is_missing, self.owners, self._compute_classes())
 
     @cached_property
     def counts(self) -> IntArray:
@@ -136,17 +144,18 @@ class Ownership:
 
         They cover the classes of is_changed. A class that a satellite lacks has an empty range.
         """
-        is_changed, (rows,) = self._get_changes(), (self.owners < self.satellite_count).nonzero()
-        classes = self.class_offsets.searchsorted(self.bounds[rows], "right") - 1
-        rows = rows[is_changed[self.owners[rows], classes]]
+        is_changed, count = self._get_changes(), self.satellite_count
+        is_listed = np.zeros((2, count + 2, is_changed.shape[1]), bool)
+        is_listed[:, :count] = is_changed
+        (rows,) = is_listed.ravel()[self._groups].nonzero()
         satellites, empty_classes = (is_changed & ~self.counts.any(axis=0)).nonzero()
+        offsets = self.class_offsets[empty_classes]
         owners = np.append(self.owners[rows], satellites)
-        firsts, stops = (
-            np.append(self.bounds[indices], self.class_offsets[empty_classes])
-            for indices in (rows, rows + 1)
-        )
-        ranges = np.column_stack((firsts, stops))[np.lexsort((firsts, owners))]
-        return ranges, np.bincount(owners, minlength=self.satellite_count)
+        firsts, stops = (np.append(self.bounds[indices], offsets) for indices in (rows, rows + 1))
+        # Both sorts take linear time: firsts is almost sorted, and short integers get a radix sort.
+        order = firsts.argsort(kind="stable")
+        order = order[owners.astype(np.min_scalar_type(count))[order].argsort(kind="stable")]
+        return np.column_stack((firsts[order], stops[order])), np.bincount(owners, minlength=count)
 
     def select_shipments(self, transfers: RecordArray, locked: RecordArray) -> RecordArray:
         """Return SHIPMENT rows, ordered by transfer, with tile ids outside the locked rows.
@@ -171,13 +180,15 @@ class Ownership:
         if (requested > available).any() or (sizes <= 0).any():
             raise ValueError("a transfer's tile_count is not between 1 and the tiles available")
 
-        # Lay all intervals out on one axis, group by group. Each transfer takes a span of it.
+        # Lay the requested groups' intervals out on one axis. Each transfer takes a span of it.
         # In the order of their ids, the same first owners' tiles would never follow the leader.
-        keys = compute_splitmix64(self.bounds[:-1].astype(np.uint64))
-        interval_order = np.lexsort((keys, self._groups))
-        axis = np.concatenate(([0], np.diff(self.bounds)[interval_order].cumsum()))
+        (intervals,) = (requested > 0)[self._groups].nonzero()
+        keys = compute_splitmix64(self.bounds[intervals].astype(np.uint64))
+        interval_order = intervals[np.lexsort((keys, self._groups[intervals]))]
+        interval_sizes = self.bounds[interval_order + 1] - self.bounds[interval_order]
+        axis = np.concatenate(([0], interval_sizes.cumsum()))
         transfer_order = groups.argsort(kind="stable")
-        unused_before = (available - requested).cumsum()
+        unused_before = np.where(requested, available - requested, 0).cumsum()
         span_stops = np.empty_like(sizes)
         span_stops[transfer_order] = sizes[transfer_order].cumsum()
         span_stops += unused_before[groups]

@@ -13,10 +13,12 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import (
+    RangeSet,
     clip_ranges,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
+    unite_ranges,
 )
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.state.ownership import Ownership
@@ -171,7 +173,6 @@ def list_kept_ranges(
     missing = _split_by_owner(ownership, _select_intervals(ownership, ownership.is_missing))
     copies = np.array(list_reclaimable(ownership, retained), np.int64).reshape(-1, 3)
     tables = {
-        OWNED: np.column_stack((ranges, np.arange(len(range_counts)).repeat(range_counts))),
         RETAINED: unreleased,
         RECLAIMABLE: np.concatenate((missing, copies)),
     }
@@ -187,38 +188,46 @@ def list_kept_ranges(
     rows = rows[rows[:, 3] < len(range_counts)]  # The ground gets no part of a plan.
     if not has_archive:
         rows[rows[:, 2] == RELEASED, 2] += STATUS_COUNT * (RELEASED_EPOCH - tables[RELEASED][:, 3])
-    row_counts = np.bincount(rows[:, 3], minlength=len(range_counts))
-    return rows[rows[:, 3].argsort(kind="stable"), :3], row_counts
+    rows = rows[rows[:, 3].argsort(kind="stable")]
+    row_counts = range_counts + np.bincount(rows[:, 3], minlength=len(range_counts))
+    # Each satellite's OWNED rows come first. They are by far the most, so they are only copied.
+    is_owned = np.ones(len(ranges) + len(rows), bool)
+    is_owned[range_counts.cumsum()[rows[:, 3]] + np.arange(len(rows))] = False
+    table = np.full((len(is_owned), 3), OWNED)
+    table[~is_owned] = rows[:, :3]
+    table[:, 0][is_owned], table[:, 1][is_owned] = ranges.T
+    return table, row_counts
 
 
 def select_ranges(rows: Iterable[Sequence[int]], status: int) -> Ranges:
-    """Return the ranges that have status in one satellite's rows of PlanParts.owned."""
-    return merge_ranges(
-        (first, stop)
-        for first, stop, *rest in rows
-        if (rest or [OWNED])[0] % STATUS_COUNT == status
-    )
+    """Return the ranges that have status in a result of list_status_rows."""
+    return merge_ranges((first, stop) for first, stop, key in rows if key % STATUS_COUNT == status)
 
 
-def select_owned(
-    rows: Sequence[Sequence[int]], initial_ranges: Ranges, class_offsets: Sequence[int]
-) -> Ranges:
+def select_owned(rows: IntArray, initial_ranges: Ranges, class_offsets: Sequence[int]) -> RangeSet:
     """Return what a satellite owns, given its rows of PlanParts.owned."""
-    owned = [(row[0], row[1]) for row in rows if len(row) == 2 or row[2] == OWNED]
-    classes = {bisect_right(class_offsets, first) for first, _ in owned}
-    unchanged = [
-        row for row in initial_ranges if bisect_right(class_offsets, row[0]) not in classes
-    ]
-    return merge_ranges(owned + unchanged)
+    firsts, stops = rows[:, 0], rows[:, 1]
+    if rows.shape[1] > 2:
+        firsts, stops = firsts[is_owned := rows[:, 2] == OWNED], stops[is_owned]
+    row_counts = np.diff(firsts.searchsorted(class_offsets)).tolist()
+    unchanged = (
+        row for row in initial_ranges if not row_counts[bisect_right(class_offsets, row[0]) - 1]
+    )
+    return unite_ranges(RangeSet.from_columns(firsts, stops), unchanged)
 
 
-def select_stale_releases(rows: Sequence[Sequence[int]], stale_tiles: dict[int, Ranges]) -> Ranges:
+def list_status_rows(rows: IntArray) -> list[list[int]]:
+    """Return a satellite's rows of PlanParts.owned that have a status other than OWNED."""
+    return rows[rows[:, 2] != OWNED].tolist() if rows.shape[1] > 2 else []
+
+
+def select_stale_releases(rows: IntArray, stale_tiles: dict[int, Ranges]) -> Ranges:
     """Return the released tiles in rows whose report epoch is not after their key in stale_tiles.
 
     rows are one satellite's rows of PlanParts.owned. The result does not depend on earlier plans,
     which may belong to another fork.
     """
-    released = [row for row in rows if len(row) > 2]
+    released = list_status_rows(rows)
     return merge_ranges(
         bounds
         for epoch, tiles in stale_tiles.items()

@@ -150,7 +150,7 @@ class DiskInjector:
         with link_temporary_copy(directory, copy_path), closing(DirectoryDisk(copy_path)) as disk:
             store = self._job.build_tile_store(disk, satellite, lambda event: None)
             store.recover(self._job.initial_ranges[satellite], must_verify=True)
-        return store.held
+        return list(store.held)
 
     def _list_intact_tiles(self, satellite: int, directory: Path) -> Ranges:
         list_tiles = self._job.list_intact_tiles
