@@ -32,7 +32,7 @@ reading every call that opens or maps a file. A new file needs a row.
 | `contacts-v2.bin` | Comparison with the inputs, and a hash of each write | Each start, and each stop | The hashes |
 | `summary.json`, the tables, `model.safetensors` | `check` | On request. No job reads them. | |
 | `forecast.json`, `progress.json`, `report.html` | Nothing | They are only shown. | |
-| `history/` | Its syntax, and `check` | | |
+| `history/` | [Each line's CRC](bugs/history-without-checksums.md) | Each line that is decoded | Yes |
 
 ## The cache
 | Entry | Verified by |
@@ -43,9 +43,6 @@ reading every call that opens or maps a file. A new file needs a row.
 | The unnamed files of arrays that exceed the memory | A hash of each block, once the images are scaled or reordered |
 
 ## Gaps that remain
-- **The history has no checksums.** No model or time depends on an intact digit there, with one exception: a start compares the gauges
-  with its debits, and a gauge that it discards now counts as a fault. But a changed digit can alter a fault count or `check`'s verdict.
-  A checksum in each line would change the hottest writer and the checker's offsets, and was not attempted.
 - **A damaged contact is found after the fact.** A satellite that reads one refuses the plan. The stop then counts a fault. Verifying
   the file in each epoch would make a round's time grow with the job's past.
 - **A listed file that the user's code keeps open or mapped** is verified again only at the job's end, where damage counts as a fault.

@@ -6,12 +6,14 @@ process that is killed while writing can leave a partial line, which readers ski
 leave a hole of NUL bytes, at which the file ends.
 """
 
-from collections.abc import Iterator
+import zlib
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.checksums import ChecksumError
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.state_digest import StateDigest
@@ -384,15 +386,41 @@ AnyEvent = (
 EVENT_DECODER: msgspec.json.Decoder[AnyEvent] = msgspec.json.Decoder(AnyEvent)
 
 
+_ENCODER = msgspec.json.Encoder()
+_CHECKSUM_KEY = b',"crc":"'
+_CHECKSUM_SUFFIX_BYTES = len(b'00000000"}')
+
+
+def encode_events(events: Iterable[HistoryEvent]) -> bytes:
+    """Return a line for each event. Its last member is the CRC-32 of the bytes before that."""
+    bodies = [line[:-1] for line in _ENCODER.encode_lines(events).splitlines()]
+    return b"".join([b'%b,"crc":"%08x"}\n' % (body, zlib.crc32(body)) for body in bodies])
+
+
+def decode_event(line: bytes) -> AnyEvent:
+    """Raise ChecksumError for a damaged line, or else DecodeError or UnicodeDecodeError.
+
+    Up to format version 8, a line had no checksum. If only the key is damaged, the event is intact.
+    """
+    body, key, suffix = line.rpartition(_CHECKSUM_KEY)
+    if (
+        key
+        and len(suffix.rstrip()) == _CHECKSUM_SUFFIX_BYTES
+        and b"%08x" % zlib.crc32(body) != suffix[:8]
+    ):
+        raise ChecksumError
+    return EVENT_DECODER.decode(line)
+
+
 def read_events(path: Path) -> Iterator[AnyEvent]:
-    """Yield the events of one history file, without partial lines, up to any hole."""
+    """Yield the events of one history file, without partial or damaged lines, up to any hole."""
     with path.open("rb") as lines:
         for line in lines:
             try:
-                yield EVENT_DECODER.decode(line)
+                yield decode_event(line)
             except msgspec.ValidationError:
                 raise
-            except msgspec.DecodeError:
+            except (msgspec.DecodeError, UnicodeDecodeError, ChecksumError):
                 if b"\0" in line or not line.endswith(b"\n"):  # its writer may still append
                     return
                 continue

@@ -1,5 +1,6 @@
 """The result does not depend on how files and satellites are divided among workers."""
 
+import re
 import shutil
 
 import pytest
@@ -52,7 +53,7 @@ def test_hole_ends_the_file_in_any_block(monkeypatch, history_path):
 
 @pytest.mark.processes
 def test_violations_of_all_workers_are_counted_and_capped(monkeypatch, history_path):
-    data = history_path.read_bytes()
+    data = re.sub(rb',"crc":"\w+"', b"", history_path.read_bytes())
     history_path.write_bytes(data.replace(b'"ranges":[[', b'"ranges":[[0,1],[0,1],['))
     expected = check_run(history_path.parents[1])
     codes = [violation.code for violation in expected.violations]
@@ -68,3 +69,12 @@ def test_violations_of_all_workers_are_counted_and_capped(monkeypatch, history_p
 def test_integer_outside_its_column_is_malformed(run, event_type, changes):
     run.edit_event(run.find_event(event_type)[1], **changes)
     assert "history-malformed" in get_codes(run.check())
+
+
+@pytest.mark.processes
+def test_changed_digit_fails_the_checksum_of_its_line(history_path):
+    data = history_path.read_bytes()
+    index = data.rindex(b'"start_s":') + len(b'"start_s":')
+    history_path.write_bytes(data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :])
+    messages = [item.message for item in check_run(history_path.parents[1]).violations]
+    assert any("fails its checksum" in message for message in messages)

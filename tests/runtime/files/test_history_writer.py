@@ -1,5 +1,6 @@
 import errno
 import os
+from itertools import product
 from unittest.mock import Mock
 
 import pytest
@@ -12,6 +13,7 @@ from orbital_rebalancer.records.history import (
     read_events,
 )
 from orbital_rebalancer.records.state_digest import StateDigest
+from orbital_rebalancer.runtime.faults.history_scanner import find_events
 from orbital_rebalancer.runtime.files import history_writer
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 
@@ -66,3 +68,17 @@ def test_short_write_reports_its_real_cause(tmp_path, monkeypatch):
         with pytest.raises(OSError, match=r"File too large.*history\.jsonl"):
             writer.write(BundleReceived(0, "1-1000-1", 2.0))
     writer.close()
+
+
+def test_no_inverted_bit_changes_an_event(tmp_path):
+    writer = HistoryWriter(path := tmp_path / "history.jsonl")
+    writer.write(event := LoadDebited(6, "receive", [(1.0, 2.0, 60.0)]))
+    writer.close()
+    content = path.read_bytes()
+    assert list(read_events(path)) == [event]
+    for index, bit in product(range(len(content)), range(8)):
+        path.write_bytes(
+            content[:index] + bytes([content[index] ^ 1 << bit]) + content[index + 1 :]
+        )
+        assert list(read_events(path)) in ([], [event])
+        assert list(find_events(path, [LoadDebited])[0]) in ([], [event])

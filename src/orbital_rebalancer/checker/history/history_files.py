@@ -12,10 +12,11 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.checksums import ChecksumError
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.event_tables import EventBlock, EventFile, build_block
 from orbital_rebalancer.checker.workers import start_grouped_map
-from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
+from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent, decode_event
 from orbital_rebalancer.records.run_files import translate_errors
 
 BLOCK_BYTES = 2**21
@@ -50,22 +51,24 @@ def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
 
     def decode_lines(file: BinaryIO) -> Iterator[HistoryEvent]:
         nonlocal ends_at_hole
-        decode, offset, stop = EVENT_DECODER.decode, file.tell(), first + BLOCK_BYTES
+        offset, stop = file.tell(), first + BLOCK_BYTES
         for line in file:
             if offset >= stop:
                 return
             if line != b"\n":
                 try:
-                    yield decode(line)
+                    yield decode_event(line)
                     extents.append(offset)
                     extents.append(len(line))
                 except msgspec.ValidationError as error:
                     findings.add_violation("history-malformed", f"{path.name}: {error}")
-                except (msgspec.DecodeError, UnicodeDecodeError):
+                except (msgspec.DecodeError, UnicodeDecodeError, ChecksumError) as error:
                     if (ends_at_hole := b"\0" in line) or is_partial_line(line):
                         findings.counts["partial_line_count"] += 1
                     else:
-                        message = f"{path.name}: the line at byte {offset} is not valid JSON"
+                        is_parsed = isinstance(error, ChecksumError)
+                        problem = "fails its checksum" if is_parsed else "is not valid JSON"
+                        message = f"{path.name}: the line at byte {offset} {problem}"
                         findings.add_violation("history-malformed", message)
                     if ends_at_hole:
                         return

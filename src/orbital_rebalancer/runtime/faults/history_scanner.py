@@ -12,10 +12,11 @@ from typing import Any, NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.base.checksums import ChecksumError
 from orbital_rebalancer.execution.fault_collector import EVENT_TYPES, FaultCollector
 from orbital_rebalancer.records.facts import Faults
 from orbital_rebalancer.records.fault_set import FaultSet
-from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
+from orbital_rebalancer.records.history import HistoryEvent, decode_event
 from orbital_rebalancer.runtime.files.history_writer import get_start_id
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.storage.log_snapshots import read_snapshot_file, write_snapshot_file
@@ -44,8 +45,9 @@ def find_events(
 
 def _decode_lines(lines: list[bytes]) -> Iterator[HistoryEvent]:
     for line in lines:
-        with contextlib.suppress(msgspec.DecodeError):  # the partial line of a killed process
-            yield EVENT_DECODER.decode(line)
+        # A killed process leaves a partial line, and `check` reports a damaged one.
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ChecksumError):
+            yield decode_event(line)
 
 
 class _ReadPrefix(NamedTuple):

@@ -8,8 +8,6 @@ from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
@@ -24,9 +22,9 @@ from orbital_rebalancer.records.history import (
     SegmentRemoved,
     Stepped,
     StepRepeated,
+    encode_events,
 )
 
-_ENCODER = msgspec.json.Encoder()
 _UNBUFFERED_EVENTS = (
     Deleted,
     SegmentRemoved,
@@ -113,7 +111,7 @@ class HistoryWriter:
     def flush(self) -> None:
         """Append the queued events. The leading newline ends a killed writer's partial line."""
         if self._events:
-            data = b"\n" + _ENCODER.encode_lines(self._events)
+            data = b"\n" + encode_events(self._events)
             try:
                 # After a short write, the next one repeats the cut line, or raises the cause.
                 while (byte_count := os.write(self._descriptor, data)) < len(data):
