@@ -1,6 +1,7 @@
 """The interface between a policy and the router."""
 
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Self, TypeAlias
 
 import msgspec
@@ -76,10 +77,13 @@ class Demand(msgspec.Struct, frozen=True, kw_only=True):
         """Request and offer fixed counts. Each receiver's rarest class has the highest priority."""
         requests = _convert_counts(request_counts, held_counts, "request_counts")
         offers = np.minimum(_convert_counts(offer_counts, held_counts, "offer_counts"), held_counts)
-        bounds = np.clip(
-            PRIORITY_LEVELS, held_counts[..., None], (held_counts + requests)[..., None]
-        )
-        segment_counts = np.diff(bounds)
+        segment_counts = np.zeros((*requests.shape, len(PRIORITY_LEVELS) - 1), np.int64)
+        limits = held_counts + requests
+        max_limit = limits.max(where=requests > 0, initial=0)
+        for index, (first, stop) in enumerate(pairwise(PRIORITY_LEVELS)):
+            if first < max_limit:  # A floor of few tiles has no request in the later segments.
+                counts = np.minimum(limits, stop) - np.maximum(held_counts, first)
+                segment_counts[..., index] = np.maximum(counts, 0)
         priorities = 0.5 ** np.arange(segment_counts.shape[-1])
         offers[requests > 0] = 0
         surplus_counts = np.clip(held_counts - MIN_SENDER_TILE_COUNT, 0, offers)

@@ -16,6 +16,8 @@ def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
     transfers, channels = state.open_transfers, reservations.channels
     rows = transfers.rows[transfers.is_incomplete]
     rows = rows[~np.isin(rows["id"], transfers.spans["transfer_id"])]
+    if not len(rows):
+        return
     stations = range(len(state.held_counts), reservations.node_count)
     links = reservations.links.select(reservations.sum_free_seconds() > 0)
     rows = rows[np.isin(rows["target"], links.target)]

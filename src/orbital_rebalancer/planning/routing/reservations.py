@@ -103,6 +103,8 @@ class Reservations:
         self.max_start_s = math.inf
         """The latest time at which a hop of a new transfer may start."""
         self.transfers: list[tuple[int, int, int, int]] = []
+        self._full_paths: set[tuple[int, ...]] = set()
+        """Those without time or energy for a further transfer. Many classes share a path."""
         self._first_id, self._tile_bits = state.epoch << ROW_BITS, tile_bits
         self._timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max())
         self._satellite_count = world.satellite_count
@@ -126,11 +128,14 @@ class Reservations:
 
         If no whole tile fits, the transfer has one tile and only a part of it is reserved.
         """
-        if max_count <= 0 or not all(channel.gaps for channel in path):
+        contacts = tuple([channel.contact for channel in path])
+        if max_count <= 0 or contacts in self._full_paths:
             return 0
         placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT)
         if not count and any(channel.contact in self._split_contacts for channel in path):
             placements, count = self._fit_span(path, FRAGMENT_COUNT, _count_min_fragments(path))
+        if not count:
+            self._full_paths.add(contacts)
         if not count or placements[-1][2] > self.max_start_s:
             return 0
         tile_count, transfer_id = -(-count // FRAGMENT_COUNT), self._first_id + len(self.transfers)
