@@ -304,15 +304,20 @@ class Connection:
             self._on_close(self)
 
 
-def create_client_socket(address: Address, link_timeout_s: float | None) -> socket.socket:
-    """Return a socket for address that fails after link_timeout_s without an acknowledgement."""
+def create_client_socket(
+    address: Address, link_timeout_s: float | None, idle_s: int = KEEPALIVE_INTERVAL_S
+) -> socket.socket:
+    """Return a socket for address that fails after link_timeout_s without an acknowledgement.
+
+    It sends a keepalive after idle_s without a packet.
+    """
     client = socket.socket(get_address_family(address[0]), socket.SOCK_STREAM)
     if link_timeout_s is not None:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * link_timeout_s))
         # Probes end a connection, or its handshake, whose peer has lost power.
         client.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-            client.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_S)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_s)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_S)
         with contextlib.suppress(OSError):  # before Linux 6.15, the back-off can reach 120 s
             client.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, MAX_RETRANSMISSION_INTERVAL_MS)
     return client

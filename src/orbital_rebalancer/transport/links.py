@@ -39,6 +39,9 @@ class OutboundLinks:
         """Whether a connection is in its handshake."""
         return any(connection.is_connecting for connection in self._connections.values())
 
+    def has_link(self, endpoint: int) -> bool:
+        return endpoint in self._connections
+
     def has_unsent_bytes(self) -> bool:
         return any(connection.unsent_byte_count for connection in self._connections.values())
 
@@ -80,9 +83,9 @@ class OutboundLinks:
             connection.flush()
             self._connections.pop(endpoint, connection).close()
 
-    def close_idle(self) -> None:
+    def close_idle(self, max_count: int = MAX_IDLE_LINK_COUNT) -> None:
         """Close the least recently used connections. Call this between attempts."""
-        while len(self._connections) > MAX_IDLE_LINK_COUNT:
+        while len(self._connections) > max_count:
             self._connections.pop(next(iter(self._connections))).close()
 
     def _handle_close(self, endpoint: int) -> None:

@@ -67,7 +67,7 @@ def test_heartbeats_fill_a_segment_and_need_each_satellite_port(
     monkeypatch.setattr(heartbeats, "EpollPoller", mock.Mock)
     monkeypatch.setattr(heartbeats, "Connection", lambda *_: connection)
     monkeypatch.setattr(
-        heartbeats, "PortProbe", lambda port, _: mock.Mock(is_filtered=port == filtered_port)
+        heartbeats, "PortProbe", lambda port, *_: mock.Mock(is_filtered=port == filtered_port)
     )
     monkeypatch.setattr(heartbeats, "read_process_state", lambda _: ProcessState.SLEEPING)
     with pytest.raises(StopIteration):

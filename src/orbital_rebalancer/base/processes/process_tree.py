@@ -1,5 +1,6 @@
 """Inspects a process and its descendants. /proc may deny access to all others (hidepid)."""
 
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -7,6 +8,8 @@ import psutil
 
 PROCESS_ERRORS = (psutil.Error, OSError)
 """The process has ended, or it belongs to another user."""
+_STAT_PREFIX_BYTES = 128
+"""It includes the id, the name in parentheses and the state."""
 
 
 def list_children(process: psutil.Process) -> list[psutil.Process]:
@@ -29,13 +32,27 @@ def list_process_tree(process: psutil.Process) -> list[psutil.Process]:
     return [process, *(member for subtree in subtrees for member in subtree)]
 
 
+def _is_running(stat_path: str) -> bool:
+    """psutil needs nine times as long for each of a coordinator's 20 threads."""
+    descriptor = os.open(stat_path, os.O_RDONLY)
+    try:
+        return os.read(descriptor, _STAT_PREFIX_BYTES).rpartition(b")")[2].startswith(b" R")
+    finally:
+        os.close(descriptor)
+
+
 def has_runnable_thread(process: psutil.Process) -> bool:
     """Return whether a thread of process runs or waits for the CPU."""
     try:
-        threads = process.threads() if psutil.LINUX else ()
-        members = [psutil.Process(thread.id) for thread in threads] or [process]
-        return any(member.status() == psutil.STATUS_RUNNING for member in members)
-    except psutil.NoSuchProcess:  # a thread that has just ended was runnable
+        if not psutil.LINUX:
+            return process.status() == psutil.STATUS_RUNNING
+        directory = f"/proc/{process.pid}/task"
+        return any(_is_running(f"{directory}/{name}/stat") for name in os.listdir(directory))
+    except (
+        psutil.NoSuchProcess,
+        FileNotFoundError,
+        ProcessLookupError,
+    ):  # it has just been running
         return True
     except PROCESS_ERRORS:
         return False

@@ -146,6 +146,16 @@ class Probe(msgspec.Struct, frozen=True, tag=True):
     action: Literal["ping", "sync_disk", "verify_store"]
 
 
+class RelayedCall(msgspec.Struct, frozen=True, tag=True):
+    """An encoded CallMessage between the leader and satellite, which its launcher forwards.
+
+    It saves the two TLS handshakes of a satellite that the leader only polls.
+    """
+
+    satellite: int
+    frame: bytes
+
+
 class LogFailure(msgspec.Struct, frozen=True, tag=True):
     """Coordinator to its launcher: the commit log did not answer."""
 
@@ -215,6 +225,8 @@ class FetchTensors(msgspec.Struct, frozen=True, tag=True):
     sources: list[int]
     must_verify: bool
     """Whether to read the retained files, and replace the damaged ones."""
+    contents: dict[str, bytes] = {}
+    """The required files, if they are small. The host then need not fetch them."""
 
 
 LAUNCHER_DECODER = build_decoder(
@@ -231,12 +243,20 @@ LAUNCHER_DECODER = build_decoder(
     | Heartbeat
     | HostWarnings
     | DeliveryFailure
+    | RelayedCall
 )
 HOST_DECODER = build_decoder(
-    EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict | TickDone | Faults
+    EpochReady
+    | HostStatus
+    | NodeDown
+    | DeliveryFailure
+    | Conflict
+    | TickDone
+    | Faults
+    | RelayedCall
 )
 CHILD_DECODER = build_decoder(
-    DeliveryFailure | Conflict | TickDone | FaultFired | StopRun | LogFailure
+    DeliveryFailure | Conflict | TickDone | FaultFired | StopRun | LogFailure | RelayedCall
 )
 CHILD_MESSAGE_BYTES = 2**14
 """Limit of a message on the socket between a launcher and its child."""

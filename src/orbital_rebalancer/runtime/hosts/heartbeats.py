@@ -40,9 +40,12 @@ def _create_probes(host: Host, peers: set[int]) -> dict[int, dict[int, PortProbe
         coordinators = (topology.satellite_count + slot for slot in topology.get_slots(peer))
         return [*topology.get_satellites(peer), *coordinators][-max_count:]
 
+    probe_count = sum(len(list_endpoints(peer)) for peer in peers)
     return {
         peer: {
-            endpoint: PortProbe(topology.routes[endpoint].address, PROBE_TIMEOUT_FACTOR * timeout_s)
+            endpoint: PortProbe(
+                topology.routes[endpoint].address, PROBE_TIMEOUT_FACTOR * timeout_s, probe_count
+            )
             for endpoint in list_endpoints(peer)
         }
         for peer in peers

@@ -5,13 +5,12 @@ import signal
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from orbital_rebalancer.execution.leader_executor import HarnessEvent
 from orbital_rebalancer.protocol.leading.attempt import ConflictError
 from orbital_rebalancer.protocol.messages import (
-    Conflict,
-    DeliveryFailure,
+    MESSAGE_DECODER,
     NodeDown,
     Tag,
-    TickDone,
 )
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.facts import Faults
@@ -22,6 +21,7 @@ from orbital_rebalancer.runtime.hosts.control import (
     EpochReady,
     HostStatus,
     HostWarnings,
+    RelayedCall,
     Subscribe,
 )
 from orbital_rebalancer.runtime.hosts.host import Host
@@ -57,7 +57,7 @@ class HostLinks:
     def __init__(
         self,
         host: Host,
-        on_event: Callable[[DeliveryFailure | Conflict | NodeDown | TickDone], None],
+        on_event: Callable[[HarnessEvent], None],
         record_fault: Callable[[UnscheduledFault], None],
         waits: WaitTracker,
     ) -> None:
@@ -251,6 +251,8 @@ class HostLinks:
             elif isinstance(message, EpochReady):
                 if message.tag == self._tag:
                     link.ready = message
+            elif isinstance(message, RelayedCall):
+                self._on_event(MESSAGE_DECODER.decode(message.frame))
             elif isinstance(message, NodeDown) and link.ready is None:
                 return  # the awaited EpochReady supersedes it
             else:

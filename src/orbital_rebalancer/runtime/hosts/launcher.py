@@ -46,6 +46,7 @@ from orbital_rebalancer.runtime.hosts.control import (
     Progress,
     ReadInputChunk,
     ReadTensorChunk,
+    RelayedCall,
     StopRun,
     Subscribe,
 )
@@ -386,7 +387,7 @@ class Launcher:
             self._send_status()
         elif isinstance(message, DeliveryFailure):
             connection.send_frame(encode(message))  # confirms that this launcher still runs
-        elif isinstance(message, Timeout | Tick):
+        elif isinstance(message, Timeout | Tick | RelayedCall):
             self._supervisor.send_timer_event(message)
         elif isinstance(message, StopRun):
             self._request_stop(message)

@@ -26,12 +26,19 @@ from orbital_rebalancer.protocol.messages import (
     Tick,
     Timeout,
 )
+from orbital_rebalancer.protocol.orbit.calls import Poll
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.faults.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.files.stale_release_file import name_start_cause
-from orbital_rebalancer.runtime.hosts.control import BeginEpoch, FaultFired, LogFailure, StopRun
+from orbital_rebalancer.runtime.hosts.control import (
+    BeginEpoch,
+    FaultFired,
+    LogFailure,
+    RelayedCall,
+    StopRun,
+)
 from orbital_rebalancer.runtime.hosts.election import Election
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.hosts.host_links import HostLinks
@@ -57,6 +64,9 @@ if TYPE_CHECKING:
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
+MAX_LEADER_LINK_COUNT = 256
+"""The idle connections that a leader keeps. The bundles of most epochs use the same relays."""
+_POLL_PAYLOAD = encode(Poll())
 
 
 class CoordinatorProcess:
@@ -84,7 +94,7 @@ class CoordinatorProcess:
         self._links = OutboundLinks(
             loop, topology.routes, self._handle_link_failure, host.get_exclusion_count
         )
-        self.send_frame = self._links.queue_frame
+        self._is_relaying = False
         self._thread = ThreadPoolExecutor(1)
         self._background: asyncio.Future[Any] | None = None
         self._get_first_epoch: Callable[[], SpeculativePlan | None] = lambda: None
@@ -207,9 +217,23 @@ class CoordinatorProcess:
             case effects.Send() if self._links.is_congested(effect.target):
                 await self._wait_for_link(effect.target)
                 self._executor.execute_effect(effect)
+            case effects.SendCall() if effect.message.payload == _POLL_PAYLOAD:
+                self._is_relaying = True
+                self._executor.execute_effect(effect)
+                self._is_relaying = False
             case _:
                 return self._executor.execute_effect(effect)
         return None
+
+    def send_frame(self, endpoint: int, frame: bytes) -> None:
+        """Queue frame. A poll opens no connection to a satellite on another host."""
+        topology = self._host.topology
+        if self._is_relaying and not self._links.has_link(endpoint):
+            host_index = topology.find_host(endpoint)
+            if host_index != topology.host_index and (link := self._hosts.members.get(host_index)):
+                link.connection.send_frame(encode(RelayedCall(endpoint, frame)))
+                return
+        self._links.queue_frame(endpoint, frame)
 
     async def _wait_for_link(self, satellite: int) -> None:
         """Wait until satellite has taken all but a window of its frames, or is down."""
@@ -280,7 +304,7 @@ class CoordinatorProcess:
         ]
         await hosts.select_members(effect.tag, loads)
         self._executor.begin_attempt(effect.tag)
-        self._links.close_idle()
+        self._links.close_idle(MAX_LEADER_LINK_COUNT)
         job.world.contacts.get_overlapping(*effect.interval_s)
         contacts = job.world.contacts.rows
         faults = self._plan_faults.list_faults(effect)

@@ -31,7 +31,12 @@ from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.files.contact_file import read_contact_row
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
-from orbital_rebalancer.runtime.hosts.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
+from orbital_rebalancer.runtime.hosts.control import (
+    CHILD_MESSAGE_BYTES,
+    ArmedFaults,
+    Probe,
+    RelayedCall,
+)
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.processes.activity import set_parity
 from orbital_rebalancer.runtime.processes.children import Main, enter_batch_scheduling
@@ -51,8 +56,10 @@ SEND_WAIT_S = 0.5
 """The same for the pieces of a large model that are still to be forwarded."""
 MAX_PENDING_TILE_BYTES = 2**21
 """Further tiles that a satellite has read and cannot handle yet wait in a temporary file."""
+MAX_RELAYED_BYTES = CHILD_MESSAGE_BYTES // 2
+"""A longer reply to a RelayedCall goes directly to the leader."""
 
-_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
+_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe | RelayedCall)
 _FAULT_DECODER = msgspec.msgpack.Decoder(ArmedFaults)
 
 
@@ -85,6 +92,8 @@ class SatelliteProcess(SatelliteNode):
             host.get_exclusion_count,
         )
         self._armed_tag = Tag(0, 0, 0)
+        self._is_relaying = False
+        """Whether the present event is a RelayedCall, whose reply takes the same path."""
 
     def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
         host = self._host
@@ -170,6 +179,9 @@ class SatelliteProcess(SatelliteNode):
         Meanwhile this satellite reads, so two that wait for each other both go on. The wait has no
         timeout: the launcher restarts a hung peer, and its probes wake this satellite.
         """
+        if self._is_relaying and len(frame) <= MAX_RELAYED_BYTES:
+            self.send_notification(RelayedCall(self._satellite, frame))
+            return
         if self._links.is_congested(endpoint, has_tiles := is_tile_frame(frame)):
             self._flush_buffers()
             while self._links.is_congested(endpoint, has_tiles) and not self._is_down(endpoint):
@@ -185,7 +197,7 @@ class SatelliteProcess(SatelliteNode):
             return True
         return host.job.has_faults and endpoint in self._read_armed_faults().down
 
-    def send_notification(self, notification: Notification) -> None:
+    def send_notification(self, notification: Notification | RelayedCall) -> None:
         self._history.flush()  # the notification may end the attempt, and then this process
         self._control.send(encode(notification))
 
@@ -193,8 +205,12 @@ class SatelliteProcess(SatelliteNode):
         message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
         self._defer_call(self._handle_control, message)
 
-    def _handle_control(self, message: Timeout | Tick | Probe) -> None:
-        if not isinstance(message, Probe):
+    def _handle_control(self, message: Timeout | Tick | Probe | RelayedCall) -> None:
+        if isinstance(message, RelayedCall):
+            self._is_relaying = True
+            self._handle_message(SATELLITE_PROCESS_DECODER.decode(message.frame))
+            self._is_relaying = False
+        elif not isinstance(message, Probe):
             self._process_event(message)
         elif message.action == "sync_disk":
             self._store.test_disk()

@@ -24,6 +24,7 @@ from orbital_rebalancer.runtime.hosts.control import (
     FaultFired,
     LogFailure,
     Probe,
+    RelayedCall,
     StopRun,
 )
 from orbital_rebalancer.runtime.hosts.host import Host
@@ -64,6 +65,7 @@ ChildEvent = (
     | StopRun
     | LogFailure
     | UnscheduledFault
+    | RelayedCall
 )
 
 
@@ -214,7 +216,7 @@ class Supervisor:
         """Return the random part of a coordinator's id, or 0 unless it is running."""
         return self._coordinator_tokens[endpoint] if self.is_running(endpoint) else 0
 
-    def send_message(self, satellite: int, message: Timeout | Tick | Probe) -> bool:
+    def send_message(self, satellite: int, message: Timeout | Tick | Probe | RelayedCall) -> bool:
         """Write to the control socket of a running satellite. Return whether that worked."""
         try:
             self.children[satellite].control.send(encode(message))
@@ -222,7 +224,7 @@ class Supervisor:
             return False
         return True
 
-    def send_timer_event(self, event: Timeout | Tick) -> None:
+    def send_timer_event(self, event: Timeout | Tick | RelayedCall) -> None:
         """Forward event to its satellite, and report the satellite down if the send fails."""
         if self.is_running(event.satellite) and not self.send_message(event.satellite, event):
             self._report_down(event.satellite)

@@ -21,6 +21,7 @@ from orbital_rebalancer.runtime.hosts.topology import Deployment
 from orbital_rebalancer.runtime.processes.activity import TICK_S
 from orbital_rebalancer.runtime.processes.waits import Deadline, Wait, WaitTracker
 from orbital_rebalancer.runtime.replication.tensor_transfer import (
+    CHUNK_BYTES,
     CONFIRMATION,
     LauncherClient,
     fetch_file,
@@ -78,6 +79,7 @@ class TensorReplicator:
         self._host_index, self._host_count = host.topology.host_index, host.topology.host_count
         self._waits = waits
         self._requests: dict[int, asyncio.Task[bool]] = {}
+        self._idle_clients: dict[int, LauncherClient] = {}
 
     def verify_log_version(self, log_version: int) -> None:
         verify_log_version(self._store, log_version)
@@ -117,10 +119,13 @@ class TensorReplicator:
         for task in self._requests.values():
             task.cancel()
         holders, self._requests = {self._host_index}, {}
+        contents = dict(effect.files) if sum(map(len, effect.files.values())) <= CHUNK_BYTES else {}
         while not deadline.has_expired():
             reachable = self._list_reachable_hosts()
             sources = [self._host_index, *(set(reachable) - {self._host_index})]
-            request = FetchTensors(list(effect.files), effect.retained, sources, effect.is_final)
+            request = FetchTensors(
+                list(effect.files), effect.retained, sources, effect.is_final, contents
+            )
             for index in reachable:
                 task_or_none = self._requests.get(index)
                 if task_or_none is None or (task_or_none.done() and index not in holders):
@@ -146,12 +151,13 @@ class TensorReplicator:
 
     async def _request_fetch(self, host_index: int, request: FetchTensors) -> bool:
         route = self._host.topology.launcher_routes[host_index]
-        with (
-            contextlib.suppress(ConnectionError),
-            contextlib.closing(LauncherClient(route)) as client,
-        ):
-            return await client.send_request(request, None) == CONFIRMATION
-        return False
+        client = self._idle_clients.pop(host_index, None) or LauncherClient(route)
+        try:
+            reply = await client.send_request(request, None)
+        except ConnectionError:
+            return False
+        self._idle_clients[host_index] = client
+        return reply == CONFIRMATION
 
     def _write_upload(self, names: list[str]) -> None:
         """The other hosts exit with the job, so host 0 finds the newest files in etcd."""

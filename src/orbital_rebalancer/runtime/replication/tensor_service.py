@@ -1,22 +1,37 @@
 """A launcher serves its tensor files, and fetches those of other hosts on request."""
 
 import asyncio
+import contextlib
 import os
-from collections.abc import Sequence
+import secrets
+from collections.abc import Callable, Sequence
 from functools import partial
 
-from orbital_rebalancer.runtime.hosts.control import FetchTensors, ReadTensorChunk, StopRun
+from orbital_rebalancer.base.scratch import trim_heap
+from orbital_rebalancer.records.tensor_files import is_intact
+from orbital_rebalancer.runtime.hosts.control import LAUNCHER_DECODER, FetchTensors, ReadTensorChunk
 from orbital_rebalancer.runtime.hosts.host import Host
+from orbital_rebalancer.runtime.hosts.topology import LOOPBACK_ADDRESS
+from orbital_rebalancer.runtime.processes.activity import TICK_S
 from orbital_rebalancer.runtime.processes.process_health import DISK_TIMEOUT_FACTOR
 from orbital_rebalancer.runtime.processes.supervisor import Supervisor
 from orbital_rebalancer.runtime.processes.tasks import Task
 from orbital_rebalancer.runtime.replication.tensor_transfer import (
     CHUNK_BYTES,
     CONFIRMATION,
+    LauncherClient,
     fetch_file,
 )
 from orbital_rebalancer.storage.tensor_store import TensorStore
-from orbital_rebalancer.transport.connection import Connection
+from orbital_rebalancer.transport.addresses import create_listener
+from orbital_rebalancer.transport.connection import (
+    Connection,
+    Listener,
+    PeerRoute,
+    Security,
+    serve_connections,
+)
+from orbital_rebalancer.transport.poller import EpollPoller
 
 
 async def _copy_files(host: Host, names: Sequence[str], sources: list[int]) -> bool:
@@ -35,29 +50,84 @@ def _serve_fetch(host: Host, request: FetchTensors) -> bytes:
     store = TensorStore(host.directory.tensors)
     sources = [index for index in request.sources if index != host.topology.host_index]
     required = [name for name in request.required if store.read_file(name) is None]
-    is_complete = asyncio.run(_copy_files(host, required, sources))
+    attached = {
+        name: data
+        for name in required
+        if (data := request.contents.get(name)) is not None and is_intact(name, data)
+    }
+    store.write_files(attached)  # also syncs names that an interrupted writer left
+    remaining = [name for name in required if name not in attached]
+    is_complete = not remaining or asyncio.run(_copy_files(host, remaining, sources))
     present = set(store.list_files())
     absent = [
         name
         for name in request.retained
         if name not in present or (request.must_verify and store.read_file(name) is None)
     ]
-    asyncio.run(_copy_files(host, absent, sources))
-    store.write_files({})  # syncs names that an interrupted writer left
+    if absent:
+        asyncio.run(_copy_files(host, absent, sources))
     if not is_complete:
         return b""
     store.remove_obsolete_files(request.retained)
     return CONFIRMATION
 
 
-class TensorService:
-    """A launcher's side. A child process writes and syncs, so that heartbeats go on."""
+def _serve_fetches_forever(host: Host, listener: Listener) -> None:
+    """The worker's main function. It wakes while idle, since Task restarts a sleeping process."""
 
-    def __init__(self, host: Host, supervisor: "Supervisor") -> None:
+    def handle_frame(connection: Connection, frame: bytearray) -> None:
+        connection.send_frame(_serve_fetch(host, LAUNCHER_DECODER.decode(frame)))
+        trim_heap()
+
+    poller = EpollPoller()
+    serve_connections(poller, listener, handle_frame)
+    while True:
+        poller.dispatch_events(host.job.scenario.cluster.failure_timeout_s)
+
+
+class _TensorWorker:
+    """A child process that writes and syncs. A fork for each request would delay the leader."""
+
+    def __init__(self, host: Host, supervisor: Supervisor, on_failure: Callable[[], None]) -> None:
+        self._supervisor, self._reply_count = supervisor, 0
+        listener = Listener(create_listener(LOOPBACK_ADDRESS), Security(secrets.token_bytes(32)))
+        self._socket = listener.socket
+        self._client = LauncherClient(PeerRoute(self._socket.getsockname(), listener.security))
+        timeout_s = host.job.scenario.cluster.failure_timeout_s
+        self._task = Task(
+            "the tensor worker",
+            partial(_serve_fetches_forever, host, listener),
+            timeout_s,
+            DISK_TIMEOUT_FACTOR * timeout_s,
+            [self._socket],
+            lambda: self._reply_count,
+        )
+        supervisor.watch_task(self._task, lambda outcome: on_failure())
+
+    async def send_request(self, request: FetchTensors) -> bytes:
+        """Return the result of _serve_fetch. A restarted process gets request again."""
+        while True:
+            with contextlib.suppress(ConnectionError):
+                reply = await self._client.send_request(request, None)
+                self._reply_count += 1
+                return bytes(reply)
+            await asyncio.sleep(TICK_S)
+
+    def close(self) -> None:
+        self._supervisor.cancel_task(self._task)
+        self._client.close()
+        self._socket.close()
+
+
+class TensorService:
+    """A launcher's side. Its worker starts with the first FetchTensors."""
+
+    def __init__(self, host: Host, supervisor: Supervisor) -> None:
         self._host = host
         self._store = TensorStore(host.directory.tensors)
         self._supervisor = supervisor
-        self._active: tuple[Connection, FetchTensors, Task] | None = None
+        self._worker: _TensorWorker | None = None
+        self._active: tuple[Connection, FetchTensors, asyncio.Task[None]] | None = None
         self._pending: tuple[Connection, FetchTensors] | None = None
 
     def handle_request(
@@ -75,14 +145,17 @@ class TensorService:
         self._pending = connection, request
         if self._active is not None and self._active[1].sources[0] != request.sources[0]:
             self.close()
-        self._start_worker()
+        self._start_request()
 
     def close(self) -> None:
-        """End the fetch that is in progress."""
+        """End the worker, and the fetch that is in progress. Its leader repeats the request."""
         if self._active is not None:
             (connection, _, task), self._active = self._active, None
-            self._supervisor.cancel_task(task)
+            task.cancel()
             connection.abort()
+        if self._worker is not None:
+            self._worker.close()
+            self._worker = None
 
     def _read_chunk(self, request: ReadTensorChunk) -> bytes:
         try:
@@ -91,19 +164,23 @@ class TensorService:
         except (OSError, ValueError):
             return b""
 
-    def _start_worker(self) -> None:
+    def _handle_worker_failure(self) -> None:
+        self.close()
+        self._start_request()
+
+    def _start_request(self) -> None:
         if self._active is None and self._pending is not None:
             (connection, request), self._pending = self._pending, None
-            timeout_s = self._host.job.scenario.cluster.failure_timeout_s
-            fetch_files = partial(_serve_fetch, self._host, request)
-            task = Task(
-                "the tensor worker", fetch_files, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s
-            )
+            if self._worker is None:
+                on_failure = self._handle_worker_failure
+                self._worker = _TensorWorker(self._host, self._supervisor, on_failure)
+            task = asyncio.create_task(self._answer_request(self._worker, connection, request))
             self._active = connection, request, task
-            self._supervisor.watch_task(task, partial(self._send_reply, connection))
 
-    def _send_reply(self, connection: Connection, outcome: bytes | StopRun) -> None:
+    async def _answer_request(
+        self, worker: _TensorWorker, connection: Connection, request: FetchTensors
+    ) -> None:
         """The leader repeats a request whose reply is not CONFIRMATION."""
-        connection.send_frame(outcome if isinstance(outcome, bytes) else b"")
+        connection.send_frame(await worker.send_request(request))
         self._active = None
-        self._start_worker()
+        self._start_request()

@@ -18,24 +18,37 @@ CONFIRMATION = msgspec.msgpack.encode(True)
 
 
 class LauncherClient:
-    """A connection to a launcher that carries one request at a time."""
+    """Sends one request at a time to a launcher. It connects again after a failure."""
 
     def __init__(self, route: PeerRoute) -> None:
-        self._replies: asyncio.Queue[bytearray | None] = asyncio.Queue()
+        self._route = route
+        self._connect_route()
+
+    def _connect_route(self) -> None:
+        self._replies = replies = asyncio.Queue[bytearray | None]()
         self._connection = Connection(
             asyncio.get_running_loop(),
-            *route,
-            lambda _, frame: self._replies.put_nowait(frame),
-            lambda _: self._replies.put_nowait(None),
+            *self._route,
+            lambda _, frame: replies.put_nowait(frame),
+            lambda _: replies.put_nowait(None),
         )
-        self.close = self._connection.close
 
     async def send_request(self, request: object, timeout_s: float | None) -> bytearray:
         """Return the reply, or raise ConnectionError or TimeoutError."""
-        self._connection.send_frame(encode(request))
-        if (reply := await asyncio.wait_for(self._replies.get(), timeout_s)) is None:
-            raise ConnectionError
-        return reply
+        if self._connection.is_closed:
+            self._connect_route()
+        connection, reply = self._connection, None
+        connection.send_frame(encode(request))
+        try:
+            if (reply := await asyncio.wait_for(self._replies.get(), timeout_s)) is None:
+                raise ConnectionError
+            return reply
+        finally:
+            if reply is None:  # A late reply must not answer the next request.
+                connection.abort()
+
+    def close(self) -> None:
+        self._connection.close()
 
 
 async def fetch_file(
