@@ -93,7 +93,7 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """The hosts whose heartbeats this one does not receive."""
     blocked_s: float = 0.0
     self_test_limit_s: float | None = None
-    """Its item of the last BeginEpoch.self_test_limits_s, which the next leader inherits."""
+    """Its item of the leader's last self_test_limits_s, which the next leader inherits."""
     tick_count: int = 0
     peer_tick_counts: dict[int, int] = {}
     """Per other host, the last Heartbeat.tick_count."""
@@ -134,6 +134,8 @@ class HostWarnings(msgspec.Struct, frozen=True, tag=True):
 
     warnings: list[str]
     left_out_hosts: frozenset[int] = frozenset()
+    self_test_limits_s: dict[int, float] = {}
+    """As in BeginEpoch. A leader whose own host is slow may be replaced before it sends one."""
 
 
 class Subscribe(msgspec.Struct, frozen=True, tag=True):

@@ -231,7 +231,7 @@ class HostLinks:
         warnings = [f"{action}: {self._describe_problem(host)}" for host in sorted(health.problems)]
         for index in sorted(health.slow_hosts):
             warnings.append(f"{self._host.get_host_name(index)} {HostProblem.STRAGGLER}")
-        message = HostWarnings(warnings, frozenset(self._excluded))
+        message = HostWarnings(warnings, frozenset(self._excluded), self.get_self_test_limits_s())
         if (warnings, message.left_out_hosts) != (self.warnings, self._announced):
             self.warnings, self._announced = warnings, message.left_out_hosts
             for index in self.get_statuses():

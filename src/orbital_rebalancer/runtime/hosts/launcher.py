@@ -376,6 +376,8 @@ class Launcher:
                 self._stalled_s = 0.0
         elif isinstance(message, HostWarnings):
             self._warnings = message.warnings
+            if limit_s := message.self_test_limits_s.get(self._host.topology.host_index):
+                self._self_test_limit_s = limit_s
             for index in message.left_out_hosts:
                 self._host.counters.left_out_hosts[index] = 1
             self._report_progress()
