@@ -11,6 +11,7 @@ from support.launchers import (
     get_outcome,
     list_events,
     read_records,
+    stop_launchers,
     write_faults,
 )
 from support.processes import stop_processes
@@ -43,6 +44,16 @@ def gated_run(start_run):
 
 
 def test_three_hosts_give_the_result_of_one(start_host, orbit_reference):
+    launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
+    summaries = [launcher.wait() for launcher in launchers]
+    assert get_outcome(summaries[0]) == get_outcome(orbit_reference)
+
+
+def test_resume_polls_the_satellites_of_other_hosts(start_host, orbit_reference):
+    """Their launchers relay the polls. A lost reply would count as the satellite's failure."""
+    launchers = [start_host(index, SETTINGS, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].advance_to_epoch(BLOCKED_EPOCH)
+    stop_launchers(launchers, signal.SIGKILL)
     launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
     summaries = [launcher.wait() for launcher in launchers]
     assert get_outcome(summaries[0]) == get_outcome(orbit_reference)
