@@ -106,3 +106,33 @@ plan and 15% for their children. 35% of it they had finished. (This trace counte
 53% of the cores were in use, and 5% in the tail. The critical path had 93 ms of CPU time, 58 ms in syncs, 16 ms of waiting for a core, and 7 ms of wake-ups.
 
 The first search is gone from the path. The two chains remain, and [the serial work](serial-work.md#what-stands-in-the-way) says why.
+
+## The third table, at c596d0f1
+
+This is the code after the fixes of lost data, and before the work on its speed. The run took **52.9 s and 379 s of CPU time** with tracing, for 71 epochs, on 32 idle cores.
+**That machine's disk was slow:** a sync took 4.7 ms instead of 1.2 to 1.9. A second run took 55.7 s, and `water_only` 48.9 s. The limit is the same 7 s.
+
+| Phase | Total, s | 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| Start | 6.6 | 6.57 s | 6.59 s | 6.59 s | All wait for 5.4 s of serial work, and for the last fork. |
+| Broadcast | 25.6 | 180 ms | 323 ms | 360 ms | It is 32 levels below the leader, and each level waits for a sync. |
+| Training | 0.1 | 186 ms | 327 ms | 362 ms | It got the plan last. |
+| Reduction | 3.0 | 269 ms | 367 ms | 404 ms | The leader waits for a chain of 33 reports. |
+| Serial work between epochs | 13.5 | 179 ms | 257 ms | 376 ms | Epochs with more parcel hops |
+| End and results | 2.6 | 50.11 s | 50.14 s | 50.89 s | The process that verifies the stores |
+| `check` | 1.3 | | | 52.9 s | |
+
+| Single requests | Count | Median, ms | Slowest 1%, ms |
+|---|---|---|---|
+| A plan's handler | 42,523 | 9.8 | 48.1 |
+| A training step | 41,605 | 7.1 | 25.5 |
+| A report's handler | 42,523 | 0.6 | 2.8 |
+| A sync | 98,241 | 4.7 | 35.0 |
+| A parcel hop | 1,099 | 7.4 | 18.7 |
+| An append to the log | 1,578 | 1.2 | 3.1 |
+
+Until 90% had reported, the satellites computed or sent for 1.3% of their time, were on disk for 3.9%, and waited 0.3% for a core, 45% for the plan and 16% for their
+children. 34% of it they had finished. 34% of the cores were in use, and 4% in the tail. The critical path had 137 ms of CPU time, 248 ms in syncs, 12 ms of waiting for a core, and 7 ms of wake-ups.
+
+The satellites now also sync their training state, so there are 98,000 syncs instead of 56,000, and the descent's syncs queue behind them.
+That made the syncs of the descent the first target, and the parcel hops the second.
