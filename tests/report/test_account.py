@@ -157,9 +157,12 @@ def test_the_faults_have_the_whole_cost_of_failed_and_abandoned_rounds(
 
 
 def test_the_uses_of_energy_sum_to_the_summary(directory, summary, read_table):
-    uses_wh = read_table("energy-use").set_index("use")["energy_wh"]
+    uses = read_table("energy-use").set_index("use")
+    uses_wh, is_later = uses["energy_wh"], uses["is_after_mission_time"]
     assert uses_wh.min() >= 0
-    assert uses_wh.sum() == pytest.approx(summary["energy_wh"])
+    assert uses_wh[~is_later].sum() == pytest.approx(summary["energy_wh"])
+    later_wh = summary["energy_after_target_wh"] + summary["restoration_energy_wh"]
+    assert uses_wh[is_later].sum() == pytest.approx(later_wh)
     forks = orbital.open_run(directory).uncommitted_epochs
     abandoned = forks[forks["is_abandoned"].astype(bool)]
     expected_wh = (abandoned["energy_wh"] - abandoned["energy_after_target_wh"]).sum()

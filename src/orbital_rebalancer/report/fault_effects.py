@@ -172,7 +172,11 @@ def _add_epoch_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) 
         )
         is_active, is_affecting = coverage.is_active[:, period], coverage.is_affecting[:, period]
         is_direct = coverage.is_target[:, :-1][:, epoch.is_missed] & is_affecting[:, None]
-        for mask, count in zip(*np.unique(is_direct.T, axis=0, return_counts=True), strict=True):
+        # A fault that has ended is no cause while another one keeps the satellite from training.
+        is_emptying = coverage.is_disk[:, None] & epoch.was_emptied[epoch.is_missed]
+        is_current = is_direct & (is_active[:, None] | is_emptying)
+        is_cause = np.where(is_current.any(axis=0), is_current, is_direct)
+        for mask, count in zip(*np.unique(is_cause.T, axis=0, return_counts=True), strict=True):
             table.add_costs(mask, is_active, is_affecting, missed_update_count=count)
 
 

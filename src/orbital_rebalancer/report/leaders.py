@@ -49,7 +49,7 @@ def describe_leaders(run: RunData, intervals: Sequence[LeaderInterval]) -> Findi
         )
     if surplus_count := summary["surplus_round_count"]:
         detail += f" The job ended with {format_count(surplus_count, 'surplus round')}."
-    if energy_wh := summary["energy_after_target_wh"]:
+    if energy_wh := summary["energy_after_target_wh"] + summary["restoration_energy_wh"]:
         detail += f" Another {format_number(energy_wh)} Wh were spent after the mission time."
     return Finding("Led by", f"{answer}." if answer else "", detail)
 

@@ -56,6 +56,8 @@ class EpochData(NamedTuple):
     silent: BoolArray
     is_unavailable: BoolArray
     """Satellites that are silent, or have lost all of their tiles."""
+    was_emptied: BoolArray
+    """Satellites that had lost all of their tiles before the epoch."""
     is_missed: BoolArray
     """Satellites whose updates the round lacks."""
     trainer_count: int
@@ -227,6 +229,7 @@ def _summarize_epoch(
         reported=commit.reported.copy(),
         silent=commit.silent.copy(),
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
+        was_emptied=find_emptied_satellites(epoch.previous),
         is_missed=find_missed_updates(epoch, initial_counts),
         trainer_count=len(schedule.training) + bool(schedule.ground_round),
         contributor_count=row.contributor_count,

@@ -100,7 +100,8 @@ SECTION_TEXTS = {
     "battery": (
         "Energy",
         "Levels of all satellites against the reserve, which no satellite may fall below. The "
-        "table energy-use divides the energy above the idle load by its use.",
+        "table energy-use divides the energy above the idle load by its use, within the "
+        "mission time and after it.",
     ),
     "faults": (
         "Faults",

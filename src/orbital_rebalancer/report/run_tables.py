@@ -24,6 +24,8 @@ ENERGY_USES = {
     "abandoned_energy_wh": "forks that the ground did not commit",
     "surplus_energy_wh": "epochs after the last version",
     "bundle_energy_wh": "leases, checkpoints and standbys",
+    "energy_after_target_wh": "work of satellites that had not learned of the end",
+    "restoration_energy_wh": "finding and restoring lost tiles after the training",
 }
 
 
@@ -94,8 +96,12 @@ def build_receiver_table(run: RunData) -> ReportTable:
 
 
 def build_energy_table(run: RunData) -> ReportTable:
-    rows = ((name, run.summary[name], ENERGY_USES[name]) for name in EnergyParts._fields)
-    return build_table("energy-use", ("use", "energy_wh", "description"), rows, is_expanded=True)
+    rows = (
+        (name, run.summary[name], description, name not in EnergyParts._fields)
+        for name, description in ENERGY_USES.items()
+    )
+    columns = "use", "energy_wh", "description", "is_after_mission_time"
+    return build_table("energy-use", columns, rows, is_expanded=True)
 
 
 def build_link_table(run: RunData, usage: LinkUsage) -> ReportTable:

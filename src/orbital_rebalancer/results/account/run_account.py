@@ -135,7 +135,7 @@ class RunAccount:
         flows = compute_tile_flows(epoch)
         row = EpochRow(
             epoch=commit.epoch,
-            leader=self._reader.get_leader_name(commit.leader),
+            leader=self._reader.get_leader_name(schedule.leader),
             start_s=epoch.previous.time_s,
             mission_time_s=commit.time_s,
             ground_time_s=epoch.ground_time_s,

@@ -1,9 +1,8 @@
-"""Open bugs in what the report of a run with faults says."""
+"""The report of a run whose leader crashes while a partitioned satellite loses its disk."""
 
 import csv
 
 import pytest
-from support.known_issues import guard_setup, mark_known_issue
 from support.table_jobs import ORBIT_JOB, build_mesh, build_pass, run_scenario
 
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -26,32 +25,25 @@ def run(tmp_path_factory):
         contacts=[*build_mesh(range(12)), build_pass(0, 10), build_pass(1, 11)],
         faults=[(30, "crash", "leader", 60), *faults],
     )
-    with guard_setup():
-        return read_run(RunDirectory(result.directory))
+    return read_run(RunDirectory(result.directory))
 
 
-@mark_known_issue("the energy of a restoration after the target is in no row")
 def test_energy_table_has_the_restoration_after_the_target(run):
-    with guard_setup():
-        assert run.restoration_wh > 1
-        rows = csv.DictReader(build_energy_table(run).csv.decode().splitlines())
+    assert run.restoration_wh > 1
+    rows = csv.DictReader(build_energy_table(run).csv.decode().splitlines())
     restoration_wh = sum(float(row["energy_wh"]) for row in rows if "restor" in row["use"])
     assert restoration_wh == pytest.approx(run.restoration_wh, rel=0.05)
 
 
-@mark_known_issue("faults with one target share its missed updates equally, even after their end")
 def test_wipe_has_the_updates_that_an_empty_store_misses(run):
-    with guard_setup():
-        counts = {effect.kind: effect.missed_update_count for effect in list_fault_effects(run)}
-        assert counts["wipe_disk"] + counts["partition"] > 8
+    counts = {effect.kind: effect.missed_update_count for effect in list_fault_effects(run)}
+    assert counts["wipe_disk"] + counts["partition"] > 8
     assert counts["partition"] <= 3  # It overlaps at most three rounds.
 
 
-@mark_known_issue("one table names the epoch's planner, and the other its committer")
 def test_tables_agree_on_the_leader_of_a_failed_epoch(run):
-    with guard_setup():
-        row = next(row for row in run.epoch_rows if row.has_failed)
-        intervals = list_leader_intervals(run)
-        [interval] = [item for item in intervals if item.start_s <= row.start_s < item.end_s]
-        assert run.summary["leader_change_count"] >= 1
+    row = next(row for row in run.epoch_rows if row.has_failed)
+    intervals = list_leader_intervals(run)
+    [interval] = [item for item in intervals if item.start_s <= row.start_s < item.end_s]
+    assert run.summary["leader_change_count"] >= 1
     assert row.leader == interval.leader
