@@ -42,8 +42,8 @@ class LoggedFacts:
         self._node_names: tuple[str, ...] = ()
         self._has_older_genesis = False
         self._last_plan: Plan | None = None
-        self._commit_epoch = self._closed_epoch = 0
-        """Of the last Commit, and of the last one before a Finish."""
+        self._commit_epoch = self._plan_epoch = self._closed_epoch = 0
+        """Of the last Commit, of the last Plan, and the last one that ended before a Finish."""
         self._charges: list[Charge] = []
         self._unreported: dict[tuple[int, int], set[int]] = {}
         self._has_exact_levels = True
@@ -52,11 +52,14 @@ class LoggedFacts:
     def add_record(self, record: LogRecord) -> None:
         if isinstance(record, Plan):
             self._add_plan(record)
+            self._plan_epoch = record.epoch
         elif isinstance(record, Commit):
             self._add_commit(record)
             self._commit_epoch = record.epoch
         elif isinstance(record, Finish) and not self._has_older_genesis:
-            self._closed_epoch = self._commit_epoch
+            # `resume --finish` may end a job within an attempt, which an extension then repeats.
+            has_ended = record.status != "stopped"
+            self._closed_epoch = self._plan_epoch if has_ended else self._commit_epoch
         elif isinstance(record, Inventories):
             self._add_inventories(record)
             self.has_logged_inventories = True

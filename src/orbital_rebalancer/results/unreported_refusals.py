@@ -38,7 +38,7 @@ def find_unreported_refusals(
 ) -> list[Refusal]:
     """Return the parts of plans that were debited only in part, or not at all.
 
-    closed_epoch is that of the last commit before the job finished, or 0.
+    closed_epoch is the last one whose attempts had ended when the job finished, or 0.
     """
     paths = list(list_history_files(directory)) if unreported else []
     admissions = {
