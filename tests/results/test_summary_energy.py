@@ -87,17 +87,19 @@ def test_reason_of_an_idle_run_names_no_leading_satellite(run_path, tmp_path):
     assert "no satellite could exchange the model with the ground" in reason
 
 
-def test_energy_has_only_the_debits_that_start_before_the_target(tmp_path):
+def test_energy_has_only_the_parts_of_debits_before_the_target(tmp_path):
     """A summary divides the energy of a surplus epoch at the mission time."""
     settings = {"training.aggregator": "orbit", "training.target_accuracy": 0.2}
     options = *build_options(settings | {"planner.policy": "full"}), "--check"
     summary = run_json_command("run", SCENARIO, *options, "--output", tmp_path / "run")
     loads = read_loads(RunDirectory(tmp_path / "run"), Debited, LoadDebited)
     energies_wh = loads["power_w"] * (loads["end_s"] - loads["start_s"]) / 3600
-    is_before = loads["start_s"] < summary["mission_time_s"]
-    assert energies_wh[~is_before].sum() > 0.01 * energies_wh.sum()
-    assert summary["energy_wh"] == pytest.approx(energies_wh[is_before].sum())
-    assert summary["energy_after_target_wh"] == pytest.approx(energies_wh[~is_before].sum())
+    durations_s = (loads["end_s"].clip(max=summary["mission_time_s"]) - loads["start_s"]).clip(0)
+    earlier_wh, total_wh = loads["power_w"] @ durations_s / 3600, energies_wh.sum()
+    assert total_wh - earlier_wh > 0.01 * total_wh
+    assert energies_wh[loads["start_s"] < summary["mission_time_s"]].sum() > 1.001 * earlier_wh
+    assert summary["energy_wh"] == pytest.approx(earlier_wh)
+    assert summary["energy_after_target_wh"] == pytest.approx(total_wh - earlier_wh)
     assert summary["verdict"] == "passed"
 
 

@@ -31,6 +31,7 @@ from orbital_rebalancer.checker.run_files import (
 )
 from orbital_rebalancer.checker.summary.fault_counts import is_undisturbed
 from orbital_rebalancer.checker.summary.parts import check_summary_parts
+from orbital_rebalancer.checker.summary.tables import FIRST_TABLE_FORMAT_VERSION, check_tables
 from orbital_rebalancer.checker.summary.values import MarginRules, check_summary
 from orbital_rebalancer.checker.tiles.inventory import (
     Inventory,
@@ -206,6 +207,8 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
             BudgetCheck(world, log, history, findings).check_undebited_charges()
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         check_summary_parts(summary, findings)
+        if summary.get("format_version") not in range(FIRST_TABLE_FORMAT_VERSION):
+            check_tables(directory.root, run, findings)
         if summary.get("model_sha256") != hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
         _check_published_models(directory, log, summary.get("model_version"), findings)

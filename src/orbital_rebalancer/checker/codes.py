@@ -144,7 +144,7 @@ CODE_MEANINGS = {
         "history-incomplete": "A history is absent or truncated, and no failure explains that.",
         "unlogged-plan": "A satellite acted on a plan that the log lacks.",
         "summary-mismatch": (
-            "`summary.json`, an inventory or a charge differs from the other records."
+            "`summary.json`, a table, an inventory or a charge differs from the other records."
         ),
         "fault-mismatch": "The log, the history and the scenario disagree about the faults.",
     },

@@ -20,33 +20,38 @@ def _compute_hop_powers(
     return np.asarray(source_w + target_w)
 
 
-def compute_hop_energy(world: WorldRecord, hops: RecordArray) -> float:
-    """Return the watt-hours that the satellites at both ends of hops draw."""
+def _compute_durations(actions: RecordArray, before_s: float) -> FloatArray:
+    return np.asarray((actions["end_s"].clip(max=before_s) - actions["start_s"]).clip(min=0.0))
+
+
+def compute_hop_energy(world: WorldRecord, hops: RecordArray, before_s: float = np.inf) -> float:
+    """Return the watt-hours that the satellites at both ends of hops draw until before_s."""
     hops = hops[hops["contact"] != LOOPBACK_CONTACT]
     powers_w = _compute_hop_powers(hops, world.transmit_w, world.receive_w)
-    return float((powers_w * (hops["end_s"] - hops["start_s"])).sum()) / 3600
+    return float((powers_w * _compute_durations(hops, before_s)).sum()) / 3600
 
 
 def compute_planned_energy(
     world: WorldRecord, schedule: Schedule, before_s: float = np.inf
 ) -> float:
-    """Return the watt-hours of the actions that start before before_s, if none is refused."""
-    rows, hops = (rows[rows["start_s"] < before_s] for rows in (schedule.training, schedule.hops))
-    joules = float((world.compute_w[rows["satellite"]] * (rows["end_s"] - rows["start_s"])).sum())
-    if schedule.leader is not None and schedule.deadline_s - schedule.step_s < before_s:
-        joules += float(world.compute_w[schedule.leader]) * schedule.step_s
-    return joules / 3600 + compute_hop_energy(world, hops)
+    """Return the watt-hours that the actions draw until before_s, if none is refused."""
+    rows = schedule.training
+    joules = float((world.compute_w[rows["satellite"]] * _compute_durations(rows, before_s)).sum())
+    if schedule.leader is not None:
+        step_s = max(schedule.step_s - max(schedule.deadline_s - before_s, 0.0), 0.0)
+        joules += float(world.compute_w[schedule.leader]) * step_s
+    return joules / 3600 + compute_hop_energy(world, schedule.hops, before_s)
 
 
 def compute_started_shares(
     world: WorldRecord, schedule: Schedule, time_s: float
 ) -> tuple[float, float]:
-    """Return the shares of the energy of schedule, and of its tile hops, begun before time_s."""
+    """Return the shares of the energy of schedule, and of its tile hops, drawn until time_s."""
     hops = schedule.select_tile_hops()
     total_wh, transfer_wh = compute_planned_energy(world, schedule), compute_hop_energy(world, hops)
     return (
         compute_planned_energy(world, schedule, time_s) / (total_wh or 1.0),
-        compute_hop_energy(world, hops[hops["start_s"] < time_s]) / (transfer_wh or 1.0),
+        compute_hop_energy(world, hops, time_s) / (transfer_wh or 1.0),
     )
 
 

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from functools import reduce
+from functools import partial, reduce
 from itertools import pairwise
 from statistics import fmean
 from typing import NamedTuple
@@ -20,7 +20,7 @@ from orbital_rebalancer.checker.energy.batteries import (
 )
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.events import History
-from orbital_rebalancer.checker.log.chain import ChainState
+from orbital_rebalancer.checker.log.chain import ChainState, Version
 from orbital_rebalancer.checker.log.commit_log import LogReplay
 from orbital_rebalancer.checker.recorded_run import RecordedRun
 from orbital_rebalancer.checker.summary.fault_counts import (
@@ -39,6 +39,7 @@ from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.scheduled_transfers import RouteLengths
 from orbital_rebalancer.records.transfers import ROW_BITS
+from orbital_rebalancer.scenario.paths import TABLE_PREFIX
 
 _ZERO_DEFAULT_KEYS = (
     "leader_change_count",
@@ -48,6 +49,10 @@ _ZERO_DEFAULT_KEYS = (
     "restoration_energy_wh",
 )
 """These are 0 in a run without a lease, or without an epoch after its target."""
+FIRST_CUT_FORMAT_VERSION = 9
+
+ActionCut = Callable[[FloatArray, FloatArray], FloatArray]
+"""From the starts and ends of actions, the share of each that counts in energy_wh."""
 
 
 class MarginRules(NamedTuple):
@@ -87,6 +92,11 @@ def _count_ground_tiles(log: LogReplay) -> int:
                     owned.add([(first, stop)])
             owned.remove([row[1:] for row in commit.returns if row[0] < log.satellite_count])
     return count_tiles(owned.list_ranges())
+
+
+def _get_last_time(log: LogReplay) -> float:
+    """Return the time of the last Commit on the ground's chain."""
+    return log.head.commit.time_s if log.head.commit else 0.0
 
 
 def _count_tile_hops(log: LogReplay, states: list[ChainState]) -> float:
@@ -176,8 +186,18 @@ def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> 
     return counts
 
 
-def _compute_started_shares(world: WorldRecord, schedule: Schedule, time_s: float) -> FloatArray:
-    """Return the shares of the planned energy, in all and of tile hops, begun before time_s."""
+def _compute_elapsed_shares(starts_s: FloatArray, ends_s: FloatArray, time_s: float) -> FloatArray:
+    """Return the share of each action's duration that lies before time_s."""
+    return np.asarray(((time_s - starts_s) / np.maximum(ends_s - starts_s, 1e-300)).clip(0.0, 1.0))
+
+
+def _mark_started_actions(starts_s: FloatArray, ends_s: FloatArray, time_s: float) -> FloatArray:
+    """Up to format version 8, a summary counted the whole of each action that had begun."""
+    return np.asarray(starts_s < time_s, float)
+
+
+def _compute_started_shares(world: WorldRecord, schedule: Schedule, cut: ActionCut) -> FloatArray:
+    """Return the shares of the planned energy, in all and of tile hops, that cut counts."""
     hops, training = schedule.hops[schedule.hops["contact"] != LOOPBACK_CONTACT], schedule.training
     loads = [(training, world.compute_w[training["satellite"]], np.zeros(len(training), bool))]
     for end, ratings_w in ("source", world.transmit_w), ("target", world.receive_w):
@@ -188,11 +208,12 @@ def _compute_started_shares(world: WorldRecord, schedule: Schedule, time_s: floa
         energies_j = powers_w * (rows["end_s"] - rows["start_s"])
         parts_j = np.stack((energies_j, energies_j * is_tiles))
         total_j += parts_j.sum(axis=1)
-        started_j += parts_j[:, rows["start_s"] < time_s].sum(axis=1)
+        started_j += parts_j @ cut(rows["start_s"], rows["end_s"])
     if schedule.leader is not None:
         step_j = world.compute_w[schedule.leader] * schedule.step_s
         total_j[0] += step_j
-        started_j[0] += step_j * (schedule.deadline_s - schedule.step_s < time_s)
+        end_s = np.array(schedule.deadline_s)
+        started_j[0] += step_j * cut(end_s - schedule.step_s, end_s)
     return np.asarray(started_j / np.where(total_j > 0, total_j, 1.0))
 
 
@@ -213,6 +234,7 @@ def _sum_energy(
     bundle_loads: FloatArray,
     mission_time_s: float,
     shares: dict[int, FloatArray],
+    cut: ActionCut,
 ) -> tuple[dict[str, float], bool]:
     """Return the energy of all forks, and whether it lacks a plan that has no commit.
 
@@ -224,7 +246,9 @@ def _sum_energy(
         for epoch in log.epochs
         if epoch.plans[0].schedule.start_s < mission_time_s
     ]
-    energy_wh, transfer_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s]), 0.0
+    starts_s, ends_s, powers_w = bundle_loads.T
+    counted_loads = np.column_stack((starts_s, ends_s, powers_w * cut(starts_s, ends_s)))
+    energy_wh, transfer_wh = sum_energy_wh(counted_loads), 0.0
     plan_counts = {id(commit): count for commit, count in log.list_closed_plan_counts()}
     delivered = {(state.open_epoch, state.attempt) for state in log.head.list_ancestors()}
     for commit in filter(None, charges):
@@ -236,7 +260,7 @@ def _sum_energy(
             # A standby commits without the amendment, which then counts like an epoch of a fork.
             own_share, hop_wh = share, _sum_hop_energy(world, plan.schedule.hops)
             if (plan.epoch, 0) in delivered and (plan.epoch, plan.attempt) not in delivered:
-                own_share = _compute_started_shares(world, plan.schedule, mission_time_s)[0]
+                own_share = _compute_started_shares(world, plan.schedule, cut)[0]
             energy_wh += hop_wh * (own_share - share * (plan.attempt < plan_counts[id(commit)]))
         transfer_wh += transfer_share * commit.transfer_energy_wh
     return {"energy_wh": energy_wh, "transfer_energy_wh": transfer_wh}, not all(charges)
@@ -279,6 +303,12 @@ def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], 
                 ]
                 return [state, *heads][-1].list_ancestors(), time_s
     return [], 0.0
+
+
+def list_result_versions(log: LogReplay, states: Sequence[ChainState]) -> list[Version]:
+    """Return the versions of the rounds in states, a chain of select_results."""
+    round_count = states[-1].round_count if states else 0
+    return [version for version in log.versions if version.state.round_count <= round_count]
 
 
 def has_earlier_format(summary: Mapping[str, object]) -> bool:
@@ -328,6 +358,9 @@ class _SummaryCheck:
         expected = self._derive_counts() | self._derive_moves(moved_count, first_hop_count)
         expected |= self._derive_margins(debits, margins) | self._derive_model()
         expected |= self._derive_outcome() | self._derive_leases() | self._derive_restoration()
+        if self._summary.get("format_version") not in range(FIRST_FACT_FORMAT_VERSION):
+            expected |= self._derive_progress()
+            self._check_settings()
         self._check_bounds(restored_count)
         self._check_energy(debits)
         for key, value in expected.items():
@@ -346,14 +379,19 @@ class _SummaryCheck:
 
     def _check_energy(self, debits: DebitSummary) -> None:
         log, world, time_s = self._log, self._run.world, self._mission_time_s
+        counts_whole = self._summary.get("format_version") in range(FIRST_CUT_FORMAT_VERSION)
+        compute_shares = _mark_started_actions if counts_whole else _compute_elapsed_shares
+        cut = partial(compute_shares, time_s=time_s)
         # Up to format version 3, a surplus epoch that began before time_s counted in full.
         result_epochs = {commit.epoch for commit in self._commits}
         shares = {
-            epoch.number: _compute_started_shares(world, epoch.plans[0].schedule, time_s)
+            epoch.number: _compute_started_shares(world, epoch.plans[0].schedule, cut)
             for epoch in log.epochs
             if not self._is_earlier_format and epoch.number not in result_epochs
         }
-        energies_wh, is_lower_bound = _sum_energy(log, world, debits.bundle_loads, time_s, shares)
+        energies_wh, is_lower_bound = _sum_energy(
+            log, world, debits.bundle_loads, time_s, shares, cut
+        )
         later_wh = 0.0
         if self._has_prepaid_hops:
             later_wh = _sum_later_hop_energy(log, world, self._commits, time_s)
@@ -382,6 +420,24 @@ class _SummaryCheck:
         if (ground_count := _count_ground_tiles(log)) or "ground_tile_count" in self._summary:
             expected["ground_tile_count"] = ground_count
         return expected
+
+    def _derive_progress(self) -> dict[str, float]:
+        expected: dict[str, float] = {"last_epoch": self._commits[-1].epoch if self._commits else 0}
+        if (captures := self._run.world.captures) and (counts := count_captures(self._log)):
+            due_count = np.count_nonzero(captures.schedule.times_s <= _get_last_time(self._log))
+            expected["unreported_capture_count"] = int(due_count) - sum(counts.values())
+        return expected
+
+    def _check_settings(self) -> None:
+        """The file of a table policy may have moved since the summary was written."""
+        scenario = self._run.scenario
+        settings = {"seed": scenario.seed, "objective": scenario.training.objective}
+        for key, value in (settings | {"policy": scenario.planner.policy}).items():
+            actual = self._summary.get(key)
+            is_table = all(str(item).startswith(TABLE_PREFIX) for item in (actual, value))
+            if actual != value and not is_table:
+                message = f"summary.json has {key} = {actual}, but scenario.toml has {value}"
+                self._report_mismatch(message)
 
     def _derive_moves(self, tile_count: int, first_hop_count: int) -> dict[str, float]:
         """first_hop_count is on the tiles' first routes, which earlier rules may have used."""
@@ -422,10 +478,8 @@ class _SummaryCheck:
         return {"min_reserve_margin_wh": margin_wh, "logged_reserve_margin_wh": logged_wh}
 
     def _derive_model(self) -> dict[str, float]:
-        round_count, finish = len(self._rounds), self._finish
-        models = [
-            item.model for item in self._log.versions if item.state.round_count <= round_count
-        ]
+        finish = self._finish
+        models = [version.model for version in list_result_versions(self._log, self._states)]
         if not models:
             return {}
         is_best = finish.status in ("plateau", "diverged")

@@ -107,7 +107,10 @@ class EnergyAccount:
         is_abandoned = np.zeros(len(charges), bool)
         is_abandoned[: len(uncommitted_epochs)] = [row.is_abandoned for row in uncommitted_epochs]
         starts_s, ends_s, powers_w = np.reshape(unplanned_loads, (-1, 3)).T
-        loads_wh = (ends_s - starts_s) * powers_w / 3600
+        earlier_wh = (ends_s.clip(max=mission_time_s) - starts_s).clip(min=0.0) @ powers_w / 3600
+        later_loads_wh = (
+            (ends_s - starts_s.clip(min=mission_time_s)).clip(min=0.0) @ powers_w / 3600
+        )
         prepaid_wh, prepaid_move_wh = sum_prepaid_energy(self._prepaid_loads, mission_time_s)
         move_wh = max(self._move_wh - prepaid_move_wh, 0.0)
         restoration_wh = max(self._restoration_wh - (prepaid_wh - prepaid_move_wh), 0.0)
@@ -121,13 +124,13 @@ class EnergyAccount:
             restoration_hop_energy_wh=restoration_wh,
             abandoned_energy_wh=float(started_wh[is_abandoned].sum()),
             surplus_energy_wh=float(started_wh[~is_abandoned].sum()),
-            bundle_energy_wh=float(loads_wh[starts_s < mission_time_s].sum()),
+            bundle_energy_wh=float(earlier_wh),
         )
         later_wh = np.array([energy_wh for _, energy_wh, _ in charges]) - started_wh
         return EnergyBalance(
             parts,
             move_wh + restoration_wh + float(started_transfer_wh.sum()),
-            prepaid_wh + float(later_wh.sum() + loads_wh[starts_s >= mission_time_s].sum()),
+            prepaid_wh + float(later_wh.sum() + later_loads_wh),
             [
                 row._replace(energy_after_target_wh=energy_wh)
                 for row, energy_wh in zip(uncommitted_epochs, later_wh.tolist(), strict=False)
