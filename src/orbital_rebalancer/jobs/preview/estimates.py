@@ -14,10 +14,14 @@ from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.processes.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.large_arrays import fits_in_memory
+from orbital_rebalancer.execution.in_process_loop import MAX_QUEUED_TILE_BYTES
 from orbital_rebalancer.jobs.inputs import Inputs
 from orbital_rebalancer.jobs.preview.fedbuff_plan import forecast_schedule
 from orbital_rebalancer.jobs.preview.forecasts import ForecastJob, load_forecast
+from orbital_rebalancer.planning.forecast.tile_load import TileLoad
 from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
+from orbital_rebalancer.protocol.ground.record_table import MAX_GROUND_MEMORY_BYTES
+from orbital_rebalancer.protocol.satellite.tile_stream import CHUNK_TILE_COUNT
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
     MAX_CHECKPOINT_ROUND_COUNT,
@@ -26,6 +30,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.runtime.hosts.host import must_conserve_memory
 from orbital_rebalancer.runtime.processes.model_workers import count_model_workers
+from orbital_rebalancer.runtime.processes.satellite_process import MAX_PENDING_TILE_BYTES
 from orbital_rebalancer.storage.tile_store import COMPACTION_EPOCH_COUNT
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.client_round import ClientInput
@@ -34,6 +39,7 @@ from orbital_rebalancer.training.models.network import Network
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.transport.links import TILE_WINDOW_BYTES
 
 BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
@@ -64,6 +70,17 @@ SERVER_STATE_COPY_COUNT = 3
 REPLICA_STATE_COPY_COUNT = 5
 """On a leading satellite or a standby, which also transfers its state and never trims its heap."""
 TRIAL_SAMPLE_COUNT = 64
+SENDING_LINK_COUNT = 2
+"""The links of a typical satellite whose window of tiles is full at once."""
+CHUNK_COPY_COUNT = 8
+"""While a satellite reads, encodes, queues, receives and stores chunks of tiles."""
+SPOOL_COPY_RATIO = 1.5
+"""A relay also encodes its spool for the journal, but not all relays do so at once."""
+GROUND_FILE_COPY_COUNT = 3
+"""While the ground encodes the tiles of one epoch: the array, and two copies in safetensors."""
+GROUND_SAMPLE_COPY_COUNT = 2
+GROUND_DISK_COPY_COUNT = 2
+"""In tensors/, and in the ground's temporary file."""
 
 MAX_CAPTURE_OVERHEAD_BYTES = 4096
 """A captured tile may have a file of its own."""
@@ -99,11 +116,19 @@ class Workload(NamedTuple):
     """Empty for all candidates."""
     idle_satellite_count: int = 0
     is_led_from_orbit: bool = False
+    tile_load: TileLoad = TileLoad()
+
+    @property
+    def ground_tile_count(self) -> float:
+        """A job that trains on the ground moves tiles nowhere else."""
+        return self.moved_tile_count if self.tile_load.max_ground_count else 0
 
 
 def bound_workload(inputs: Inputs) -> Workload:
     """Return a workload that few runs exceed. If it fits, no forecast is needed."""
-    return Workload(2000, int(inputs.label_counts.sum()))
+    tile_count = int(inputs.label_counts.sum())
+    ground_count = tile_count if inputs.scenario.ground.tiles_per_s else 0
+    return Workload(2000, tile_count, tile_load=TileLoad(ground_count, ground_count, ground_count))
 
 
 @enter_stage("Forecasting the run")
@@ -134,20 +159,40 @@ def forecast_workload(inputs: Inputs) -> Workload:
         if profile.unreachable_reason:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)
         moved_count = MOVED_TILE_MARGIN * forecast.moved_tile_count
+        if forecast.tile_load.max_ground_count:  # The ground gets each tile once.
+            moved_count = min(margin * forecast.moved_tile_count, int(inputs.label_counts.sum()))
         idle_count = 0 if profile.unreachable_reason else forecast.idle_satellite_count
         is_led_from_orbit = forecast.aggregator == "orbit"
         return Workload(
-            round_count, moved_count, forecast.algorithms, idle_count, is_led_from_orbit
+            round_count,
+            moved_count,
+            forecast.algorithms,
+            idle_count,
+            is_led_from_orbit,
+            forecast.tile_load,
         )
 
     return call_in_worker(compute_workload)
 
 
 def estimate_base_disk_bytes(inputs: Inputs) -> int:
-    """Return the part of estimate_disk_bytes that every host needs, with the stored images."""
+    """Return the part of estimate_disk_bytes that no workload changes: the stored images."""
     dataset = inputs.dataset
     arrays = dataset.training_images, dataset.validation.tiles, dataset.test.tiles
     return BASE_DISK_BYTES + sum(array.nbytes for array in arrays)
+
+
+def estimate_host_disk_bytes(inputs: Inputs, workload: Workload) -> int:
+    """Return the part of estimate_disk_bytes that every host needs in full."""
+    round_count = version_count = workload.round_count + 2
+    if workload.is_led_from_orbit:  # Only the checkpoints become model versions.
+        checkpoint_count = EARLY_CHECKPOINT_COUNT + round_count / MAX_CHECKPOINT_ROUND_COUNT
+        version_count = min(round_count, checkpoint_count)
+    ground_bytes = workload.ground_tile_count * inputs.dataset.spec.record_byte_count
+    byte_count = (
+        version_count * 4 * inputs.trainer.parameter_count + GROUND_DISK_COPY_COUNT * ground_bytes
+    )
+    return estimate_base_disk_bytes(inputs) + math.ceil(byte_count)
 
 
 def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
@@ -155,12 +200,9 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     record_byte_count = inputs.dataset.spec.record_byte_count
     tile_byte_count = MAX_CAPTURE_OVERHEAD_BYTES + record_byte_count
     tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
-    model_byte_count = 4 * inputs.trainer.parameter_count
     active_count = inputs.world.satellite_count - workload.idle_satellite_count
-    round_count = version_count = workload.round_count + 2
-    if workload.is_led_from_orbit:  # Only the checkpoints become model versions.
-        checkpoint_count = EARLY_CHECKPOINT_COUNT + round_count / MAX_CHECKPOINT_ROUND_COUNT
-        version_count = min(round_count, checkpoint_count)
+    round_count = workload.round_count + 2
+    stored_count = workload.moved_tile_count - workload.ground_tile_count
     satellite_byte_count = (
         round_count * RECORD_BYTES_PER_SATELLITE_ROUND
         + min(round_count, 2 * COMPACTION_EPOCH_COUNT) * JOURNAL_BYTES_PER_SATELLITE_ROUND
@@ -168,10 +210,10 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     recipes = _list_used_recipes(inputs, workload)
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
-        estimate_base_disk_bytes(inputs)
+        estimate_host_disk_bytes(inputs, workload)
         + int(inputs.label_counts.sum()) * tile_byte_count
-        + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
-        + version_count * model_byte_count
+        + (stored_count + workload.tile_load.total_spooled_count) * record_byte_count
+        + workload.moved_tile_count * RECORD_BYTES_PER_MOVED_TILE
         + active_count * satellite_byte_count
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
@@ -188,7 +230,39 @@ def estimate_memory_bytes(
         for recipe in _list_used_recipes(inputs, workload)
     )
     initial_bytes += workload.idle_satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine]
-    return initial_bytes + _estimate_growth_bytes(active_count, workload.round_count, engine)
+    initial_bytes += estimate_host_memory_bytes(inputs, workload)
+    transit_bytes = _estimate_transit_bytes(inputs, workload, engine, active_count)
+    growth_bytes = _estimate_growth_bytes(active_count, workload.round_count, engine)
+    return initial_bytes + transit_bytes + growth_bytes
+
+
+def estimate_host_memory_bytes(inputs: Inputs, workload: Workload) -> int:
+    """Return the part of estimate_memory_bytes that every host needs in full, as any may lead."""
+    byte_count, record_byte_count = BASE_MEMORY_BYTES, inputs.dataset.spec.record_byte_count
+    if fits_in_memory(image_bytes := inputs.dataset.training_images.nbytes):
+        byte_count += 2 * image_bytes  # Otherwise the kernel evicts the mapped pages.
+    ground_count = math.ceil(workload.ground_tile_count)
+    sample_count = min(ground_count, inputs.scenario.training.sample_limit)
+    copied_count = (
+        GROUND_FILE_COPY_COUNT * workload.tile_load.max_ground_count
+        + GROUND_SAMPLE_COPY_COUNT * sample_count
+    )
+    byte_count += min(ground_count * record_byte_count, MAX_GROUND_MEMORY_BYTES)
+    return byte_count + copied_count * record_byte_count
+
+
+def _estimate_transit_bytes(
+    inputs: Inputs, workload: Workload, engine: Engine, active_count: int
+) -> int:
+    """Return the memory of the tiles that satellites move (journal/bugs/memory-of-tiles.md)."""
+    record_byte_count = inputs.dataset.spec.record_byte_count
+    chunk_bytes = CHUNK_COPY_COUNT * CHUNK_TILE_COUNT * record_byte_count
+    max_bytes = MAX_QUEUED_TILE_BYTES + chunk_bytes
+    if engine == "processes":
+        queued_bytes = MAX_PENDING_TILE_BYTES + SENDING_LINK_COUNT * TILE_WINDOW_BYTES
+        max_bytes = active_count * (queued_bytes + chunk_bytes)
+    spool_bytes = SPOOL_COPY_RATIO * workload.tile_load.max_spooled_count * record_byte_count
+    return math.ceil(min(workload.moved_tile_count * record_byte_count, max_bytes) + spool_bytes)
 
 
 def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Engine) -> int:
@@ -210,10 +284,7 @@ def _estimate_recipe_memory_bytes(
     inputs: Inputs, recipe: Recipe, host_count: int, engine: Engine, active_count: int
 ) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
-    shared_bytes = BASE_MEMORY_BYTES
-    if fits_in_memory(image_bytes := inputs.dataset.training_images.nbytes):
-        shared_bytes += 2 * image_bytes  # Otherwise the kernel evicts the mapped pages.
-    shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
+    shared_bytes = TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
     replica_count = _count_replicas(inputs)
     shared_bytes += (1 + replica_count) * SERVER_BYTES_PER_PARAMETER * parameter_count
     state_count = SERVER_STATE_COPY_COUNT + replica_count * REPLICA_STATE_COPY_COUNT

@@ -21,6 +21,7 @@ from orbital_rebalancer.jobs.fingerprint import describe_settings, hash_product_
 from orbital_rebalancer.jobs.inputs import Inputs
 from orbital_rebalancer.jobs.outputs import read_json, write_json
 from orbital_rebalancer.jobs.snapshot.encoding import hash_constellation
+from orbital_rebalancer.planning.forecast.tile_load import TileLoad
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.registry import read_table_counts
 from orbital_rebalancer.planning.search.selection import select_first_decision
@@ -51,6 +52,7 @@ class ForecastSummary(msgspec.Struct, frozen=True):
     time_use: dict[str, float]
     idle_satellite_count: int = 0
     aggregator: str = "ground"
+    tile_load: TileLoad = TileLoad()
 
 
 class ForecastJob(NamedTuple):
@@ -82,6 +84,7 @@ def load_forecast(job: ForecastJob, **options: Any) -> ForecastSummary:
             forecast.time_use._asdict(),
             forecast.idle_satellite_count,
             forecast.aggregator,
+            forecast.tile_load,
         )
 
     return load_forecast_values(summarize_forecast, ForecastSummary, job, **options)
@@ -176,7 +179,9 @@ def write_forecast(
         "ground_training_s": predict_ground_training(inputs, profile),
         "limits": get_stopping_limits(scenario.training),
     }
-    write_json(directory.forecast, msgspec.structs.asdict(forecast) | values)
+    fields = msgspec.structs.asdict(forecast)
+    del fields["tile_load"]  # Only the resource estimates use it.
+    write_json(directory.forecast, fields | values)
 
 
 def discard_outdated_forecast(scenario: Scenario, directory: RunDirectory) -> None:

@@ -12,12 +12,12 @@ from orbital_rebalancer.base.processes.system_limits import is_stored_in_memory,
 from orbital_rebalancer.jobs.inputs import Inputs, load_inputs
 from orbital_rebalancer.jobs.outputs import find_existing_ancestor, require_empty_directory
 from orbital_rebalancer.jobs.preview.estimates import (
-    BASE_MEMORY_BYTES,
     IDLE_SATELLITE_MEMORY_BYTES,
     Workload,
     bound_workload,
-    estimate_base_disk_bytes,
     estimate_disk_bytes,
+    estimate_host_disk_bytes,
+    estimate_host_memory_bytes,
     estimate_memory_bytes,
     forecast_workload,
 )
@@ -89,15 +89,12 @@ def require_host_resources(
     available = measure_available_resources(output_directory)
 
     def estimate_share(workload: Workload) -> Resources:
-        memory_bytes = (
-            estimate_memory_bytes(inputs, workload, host_count, engine) - BASE_MEMORY_BYTES
-        )
-        return Resources(
-            BASE_MEMORY_BYTES + memory_bytes // host_count, estimate_disk_share(workload)
-        )
+        base_bytes = estimate_host_memory_bytes(inputs, workload)
+        memory_bytes = estimate_memory_bytes(inputs, workload, host_count, engine) - base_bytes
+        return Resources(base_bytes + memory_bytes // host_count, estimate_disk_share(workload))
 
     def estimate_disk_share(workload: Workload) -> int:
-        base_bytes = estimate_base_disk_bytes(inputs)
+        base_bytes = estimate_host_disk_bytes(inputs, workload)
         return base_bytes + (estimate_disk_bytes(inputs, workload) - base_bytes) // host_count
 
     # A run that is far too large is refused without the time of a forecast.

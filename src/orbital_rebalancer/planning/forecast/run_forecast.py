@@ -12,6 +12,7 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
 from orbital_rebalancer.planning.forecast.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.forecast.rollout import MAX_STEP_COUNT, Rollout
+from orbital_rebalancer.planning.forecast.tile_load import TileLoad, measure_tile_load
 from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.large_fleets import LARGE_FLEET_SIZE
@@ -83,6 +84,7 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     time_use: TimeUse
     idle_satellite_count: int = 0
     """Of a large fleet, the satellites that get no plan in the whole run."""
+    tile_load: TileLoad = TileLoad()
 
 
 def forecast_run(
@@ -174,6 +176,9 @@ def forecast_candidate(
         limit=_name_limit(planner, final, rollout.decision, time_use),
         time_use=time_use,
         idle_satellite_count=_count_idle_satellites(rollout, end_s),
+        tile_load=measure_tile_load(
+            (step.schedule for step in steps), planner.scenario.data.tile_bytes
+        ),
     )
 
 

@@ -12,7 +12,8 @@ from orbital_rebalancer.planning.capture import expect_captures
 from orbital_rebalancer.planning.forecast.move_details import describe_transfers
 from orbital_rebalancer.planning.forecast.run_forecast import MIN_INTERVAL_RATIO, Forecast, Phase
 from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
-from orbital_rebalancer.planning.ground.planner import GroundPlanner
+from orbital_rebalancer.planning.forecast.tile_load import measure_tile_load
+from orbital_rebalancer.planning.ground.planner import MIN_BACKLOG_S, GroundPlanner
 from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.placements import predict_held_rounds
@@ -52,6 +53,8 @@ class GroundRollout:
         self._schedules: list[Schedule] = []
         self._sample_count, self._parts_s = 0, np.zeros(len(TimeUse()))
         self._error: InfeasibleError | None = None
+        self._ground_counts = [0]
+        """The ground's tiles at the start, and after each epoch."""
 
     @cached_property
     def _predictor(self) -> Predictor:
@@ -103,6 +106,8 @@ class GroundRollout:
             snapshot = advance_snapshot(self.snapshot, schedule, planner.world)
             self.snapshot = expect_captures(self._orbit, snapshot, snapshot.time_s)
             self._sample_count += int(schedule.get_trainer_counts().sum())
+            counts = snapshot.ground_counts
+            self._ground_counts.append(0 if counts is None else int(counts.sum()))
 
     def predict_arrival(self) -> float:
         """Return when the ground has the finished model, even if that is after the horizon."""
@@ -133,8 +138,9 @@ class GroundRollout:
         _, *shares = estimate_remaining_progress(self._predictor, ProgressState())
         spread = max(math.sqrt(shares[1] / shares[0]), MIN_INTERVAL_RATIO)
         time_ratio, tile_count = end_s / final.time_s, int(self._tile_counts.sum())
-        downlinked_count = 0 if final.ground_counts is None else int(final.ground_counts.sum())
-        tile_ratio = min(self._limit_ratio(time_ratio), tile_count / max(downlinked_count, 1))
+        downlinked_count = self._ground_counts[-1]
+        max_count = min(tile_count, max(self._count_useful_tiles(time_ratio), downlinked_count))
+        tile_ratio = min(self._limit_ratio(time_ratio), max_count / max(downlinked_count, 1))
         hops = np.concatenate([schedule.select_tile_hops() for schedule in schedules])
         moves = np.concatenate([np.zeros(0, TRANSFER), *(item.transfers for item in schedules)])
         energy_wh = tile_ratio * self._sum_past_energy()
@@ -164,7 +170,20 @@ class GroundRollout:
             final_counts=final.held_counts,
             limit="diminishing returns" if 2 * time_use.arithmetic_s > end_s else "ground contacts",
             time_use=time_use,
+            tile_load=measure_tile_load(
+                schedules,
+                self._planner.scenario.data.tile_bytes,
+                int(np.diff(self._ground_counts).max()),
+            ),
         )
+
+    def _count_useful_tiles(self, time_ratio: float) -> int:
+        """Return the most tiles that the planner has requested after time_ratio times as long."""
+        rounds, end_s = self._planner.rounds, time_ratio * self.snapshot.time_s
+        backlog_count = rounds.count_useful_tiles(
+            rounds.start_progress(), max(end_s, MIN_BACKLOG_S)
+        )
+        return round(time_ratio * self._sample_count) + backlog_count
 
     def _sum_past_energy(self) -> float:
         """A plan is charged at once for hops that end after the roll-out."""
