@@ -1,14 +1,16 @@
 """Compare the memory and disk estimates of `validate` with the peaks of a run, in MiB.
 
-python benchmarks/resource_estimates.py RUN_ARGUMENTS...
+python benchmarks/resource_estimates.py SCENARIO [--variant, --set, --policy, --engine]
 """
 
+import argparse
 import contextlib
 import json
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -31,6 +33,20 @@ def measure_memory_bytes(launcher):
     return 1024 * (anonymous_kib + max(file_kib, max_file_kib))
 
 
+def measure_missed_bytes(launcher, peaks_kib):
+    """Return the most that one process has freed after a new peak since the previous call."""
+    missed_kib = 0
+    with contextlib.suppress(psutil.Error):
+        for process in (launcher, *launcher.children(recursive=True)):
+            with contextlib.suppress(OSError, KeyError):  # the process has ended
+                lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+                sizes = {line.split()[0]: int(line.split()[1]) for line in lines if "kB" in line}
+                if sizes["VmHWM:"] > peaks_kib.get(process.pid, 0):
+                    missed_kib = max(missed_kib, sizes["VmHWM:"] - sizes["VmRSS:"])
+                peaks_kib[process.pid] = sizes["VmHWM:"]
+    return 1024 * missed_kib
+
+
 def measure_unnamed_bytes(launcher, directory):
     """Return the size of the run's temporary files, which `du` cannot see."""
     sizes = {}
@@ -48,16 +64,37 @@ def measure_disk_bytes(path):
     return int(subprocess.run(["du", "-sB1", path], capture_output=True).stdout.split()[0])
 
 
+def estimate_resources(arguments):
+    """Return the report of `validate`, which as a command lacks the option --engine."""
+    from orbital_rebalancer.cli.options import resolve_scenario
+    from orbital_rebalancer.jobs.inputs import load_inputs
+    from orbital_rebalancer.jobs.preview.validate import validate_inputs
+
+    parser = argparse.ArgumentParser()
+    parser.add_argument("scenario", type=Path, nargs="?")
+    parser.add_argument("--variant", action="append")
+    parser.add_argument("--set", action="append")
+    parser.add_argument("--policy")
+    parser.add_argument("--engine", default="processes")
+    options = parser.parse_args(arguments)
+    scenario = resolve_scenario(
+        options.scenario, options.variant, options.set, options.policy, None
+    )
+    return validate_inputs(load_inputs(scenario), Path.cwd(), options.engine)
+
+
 def main():
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     arguments = [*sys.argv[1:], "--json"]
-    estimates = json.loads(subprocess.run([*COMMAND, "validate", *arguments], **options).stdout)
-    peaks = {"memory": 0, "disk": 0}
+    with ProcessPoolExecutor(1) as executor:  # so that this process shares no page with the run
+        estimates = executor.submit(estimate_resources, sys.argv[1:]).result()
+    peaks, process_peaks_kib = {"memory": 0, "disk": 0}, {}
     with tempfile.TemporaryDirectory() as directory:
         with psutil.Popen([*COMMAND, "run", *arguments, "--output", directory], **options) as run:
             while run.poll() is None:
                 time.sleep(SAMPLE_INTERVAL_S)
-                peaks["memory"] = max(peaks["memory"], measure_memory_bytes(run))
+                missed_bytes = measure_missed_bytes(run, process_peaks_kib)
+                peaks["memory"] = max(peaks["memory"], measure_memory_bytes(run) + missed_bytes)
                 disk_bytes = measure_disk_bytes(directory) + measure_unnamed_bytes(run, directory)
                 peaks["disk"] = max(peaks["disk"], disk_bytes)
             summary = json.load(run.stdout)

@@ -44,7 +44,7 @@ from orbital_rebalancer.transport.links import TILE_WINDOW_BYTES
 BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
 IDLE_SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 7 * 2**19, "in-process": 2**16}
-"""Of a satellite that gets no plan. Both include 1.2 MiB of the kernel's for a process."""
+"""Of a satellite that gets no plan. Both include the kernel's 1.4 MiB for a process."""
 IN_PROCESS_MEMORY_BYTES = 100 * 2**20
 """For the planners of the engine and of the forecast (journal/in-process-engine.md)."""
 IN_PROCESS_WORKER_COUNT = 2

@@ -36,6 +36,11 @@ MAX_UNSAVED_SHARE = 0.2
 """Returns are diminishing if ideal data would save less than this share of the time."""
 IDLE_DECAY_PER_ORBIT = 4.0
 """Half of an orbit brings most satellites near the leader once."""
+PLANNED_GROWTH_EXPONENT = 0.1
+"""The satellites that have ever had a plan grow with this power of the number of rounds.
+
+See journal/bugs/estimate-of-large-fleets.md.
+"""
 NO_ROUND_ADVICE = (
     "No round is predicted before then: verify that a satellite can reach the ground and has "
     "energy above energy.reserve_wh"
@@ -145,6 +150,7 @@ def forecast_candidate(
     moving = [step.schedule for step in steps if len(step.schedule.transfers)]
     moving = [replace(epoch, move_reason=reason) for epoch in moving] if reason else moving
     moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in moving)])
+    round_count = final.round_count + round(rest_share * rest.round_count)
     time_use = _split_time(rollout, end_s, is_delivered=time_s == end_s)
     return Forecast(
         mission_time_s=end_s,
@@ -154,7 +160,7 @@ def forecast_candidate(
         ),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
-        round_count=final.round_count + round(rest_share * rest.round_count),
+        round_count=round_count,
         samples_per_round=sample_count / max(trainer_count, 1),
         trainers_per_round=trainer_count / max(final.round_count, 1),
         phases=tuple(
@@ -175,14 +181,14 @@ def forecast_candidate(
         final_counts=final.held_counts,
         limit=_name_limit(planner, final, rollout.decision, time_use),
         time_use=time_use,
-        idle_satellite_count=_count_idle_satellites(rollout, end_s),
+        idle_satellite_count=_count_idle_satellites(rollout, end_s, round_count),
         tile_load=measure_tile_load(
             (step.schedule for step in steps), planner.scenario.data.tile_bytes
         ),
     )
 
 
-def _count_idle_satellites(rollout: Rollout, end_s: float) -> int:
+def _count_idle_satellites(rollout: Rollout, end_s: float, round_count: int) -> int:
     """Return 0 for a small fleet, whose sampled epochs miss many of those that get a plan."""
     world = rollout.planner.world
     if (count := world.satellite_count) <= LARGE_FLEET_SIZE or not rollout.steps:
@@ -190,7 +196,9 @@ def _count_idle_satellites(rollout: Rollout, end_s: float) -> int:
     targets = np.concatenate([step.schedule.hops["target"] for step in rollout.steps])
     orbit_count = max(end_s - rollout.end_s, 0) / float(np.median(world.energy.period_s))
     share = math.exp(-IDLE_DECAY_PER_ORBIT * orbit_count)
-    return round(share * (count - len(np.unique(targets[targets < count]))))
+    scheduled_count = sum(step.schedule.has_round for step in rollout.steps)
+    growth = max(round_count / max(scheduled_count, 1), 1) ** PLANNED_GROWTH_EXPONENT
+    return round(share * max(count - growth * len(np.unique(targets[targets < count])), 0))
 
 
 def _split_time(rollout: Rollout, end_s: float, is_delivered: bool) -> TimeUse:
