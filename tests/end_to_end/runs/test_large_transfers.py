@@ -11,10 +11,37 @@ from orbital_rebalancer.base.engines import ENGINES
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 
 SMALL_QUEUES = """
+from orbital_rebalancer.execution import in_process_loop
+from orbital_rebalancer.protocol.ground import record_table
 from orbital_rebalancer.transport import connection, links
 
 connection.MAX_QUEUE_BYTES, links.WINDOW_BYTES = 2**21, 2**18
+in_process_loop.MAX_QUEUED_TILE_BYTES = record_table.MAX_GROUND_MEMORY_BYTES = 2**20
 """
+TRACED_RELAYS = """
+import pathlib, time, tracemalloc
+from orbital_rebalancer.protocol.satellite.tile_relay import TileRelay
+
+start_streams, receive_chunk = TileRelay.start_streams, TileRelay.receive_chunk
+sent_path = pathlib.Path(__file__).with_name("sent")
+
+def start_traced_streams(self):
+    if self.inbound and not tracemalloc.is_tracing():
+        tracemalloc.start()
+    yield from start_streams(self)
+    if self.scope.satellite == 0 and self.inbound:
+        sent_path.touch()
+
+def receive_traced_chunk(self, chunk):
+    while BLOCKS_TARGET and self.scope.satellite == 2 and not sent_path.exists():
+        time.sleep(0.01)
+    with sent_path.with_name(f"memory-{self.scope.satellite}").open("a") as file:
+        print(tracemalloc.get_traced_memory()[0], file=file)
+    return receive_chunk(self, chunk)
+
+TileRelay.start_streams, TileRelay.receive_chunk = start_traced_streams, receive_traced_chunk
+"""
+"""Records each node's memory. With BLOCKS_TARGET, c reads nothing until a has sent all tiles."""
 BLOCKING_RELAY = """
 import pathlib, time
 from orbital_rebalancer.protocol.satellite.tile_relay import TileRelay
@@ -105,6 +132,25 @@ def test_all_tiles_arrive_on_both_engines(start_job, tmp_path, case):
     )
     assert first[key] >= TILE_COUNT
     assert first == second
+
+
+@pytest.mark.parametrize(
+    ("engine", "settings", "node"),
+    [
+        ("processes", {}, 1),
+        ("in-process", {}, 1),
+        ("processes", DOWNLINK | {"data.tile_bytes": 2e5, "ground.tiles_per_s": 100}, 3),
+    ],
+    ids=["waiting-relay", "in-process", "ground"],
+)
+def test_node_holds_few_of_its_tiles_in_memory(start_job, tmp_path, engine, settings, node):
+    blocks_target = engine == "processes" and not settings
+    source = f"{SMALL_QUEUES}BLOCKS_TARGET = {blocks_target}{TRACED_RELAYS}"
+    (tmp_path / "sitecustomize.py").write_text(source)
+    summary = start_job("run", "run", "--engine", engine, *build_options(settings)).wait()
+    assert summary["moved_tile_count"] >= TILE_COUNT
+    byte_counts = map(int, (tmp_path / f"memory-{node}").read_text().split())
+    assert max(byte_counts) < 3072 * TILE_COUNT / 3
 
 
 @pytest.mark.parametrize("kind", ["pause", "crash"])

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from support.cgroups import emulate_cgroup
 from support.commands import QUICK_OPTIONS, run_json_command
+from support.table_jobs import write_scenario
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.processes.parallel import call_in_worker
@@ -14,8 +15,44 @@ from orbital_rebalancer.jobs.preview import estimates
 from orbital_rebalancer.jobs.preview import resources as estimate
 from orbital_rebalancer.jobs.preview.forecasts import ForecastJob, load_forecast
 from orbital_rebalancer.jobs.preview.validate import validate_inputs
+from orbital_rebalancer.planning.forecast.tile_load import TileLoad
 from orbital_rebalancer.runtime.processes import model_workers
 from orbital_rebalancer.scenario.loader import load_scenario
+
+LARGE_TILES = {
+    "data.tile_size": 64,
+    "data.tile_bytes": 12_288,
+    "training.algorithm": "fedavgm",
+    "training.samples_per_round": 64,
+    "training.objective": "accuracy",
+    "planner.pilot": False,
+}
+MOVING_JOB = LARGE_TILES | {
+    "constellation.planes": 4,
+    "constellation.satellites_per_plane": 4,
+    "constellation.altitude_km": 4000,
+    "links.max_range_km": 16_000,
+    "data.skew": "shards",
+    "data.tiles_per_satellite": 12_000,
+    "training.model": "mlp",
+    "training.tiles_per_s": 10,
+    "training.horizon_s": 30,
+    "planner.policy": "full",
+}
+GROUND_JOB = LARGE_TILES | {
+    "constellation.planes": 1,
+    "constellation.satellites_per_plane": 3,
+    "constellation.altitude_km": 20_000,
+    "links.max_range_km": 60_000,
+    "ground.rate_bps": 8e7,
+    "ground.tiles_per_s": 1000,
+    "energy.eclipse_factor": 1,
+    "energy.allowance_wh_per_orbit": 5000,
+    "data.skew": "iid",
+    "data.tiles_per_satellite": 60_000,
+    "training.horizon_s": 100,
+    "planner.policy": "downlink",
+}
 
 
 def test_too_little_disk_is_refused(tmp_path, monkeypatch):
@@ -150,3 +187,55 @@ def test_satellites_without_a_plan_need_less_memory_and_disk():
     disk_bytes = [estimates.estimate_disk_bytes(inputs, item) for item in (active, idle)]
     assert 5 < (memory_bytes[0] - memory_bytes[1]) / (count // 2) / 2**20 < 9
     assert disk_bytes[0] - disk_bytes[1] > round_count * (count // 2) * 1000
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    ("settings", "memory_mib", "disk_mib"),
+    [(MOVING_JOB, 791, 1997), (GROUND_JOB, 902, 3585)],
+    ids=["moves", "ground"],
+)
+def test_estimates_cover_the_measured_peaks_of_large_tiles(
+    tmp_path, settings, memory_mib, disk_mib
+):
+    """The measurements are those of journal/bugs/memory-of-tiles.md."""
+    report = validate_inputs(
+        load_inputs(load_scenario(write_scenario(tmp_path, settings))), tmp_path
+    )
+    assert 0.8 <= report["estimated_memory_bytes"] / (memory_mib * 2**20) <= 1.5
+    assert 0.8 <= report["estimated_disk_bytes"] / (disk_mib * 2**20) <= 1.5
+
+
+def test_each_host_needs_the_resources_of_all_ground_tiles(tmp_path, monkeypatch):
+    inputs, tile_count = load_inputs(load_scenario()), 10**8
+    workload = estimates.Workload(1, tile_count, tile_load=TileLoad(max_ground_count=tile_count))
+    for name in ("bound_workload", "forecast_workload"):
+        monkeypatch.setattr(estimate, name, lambda inputs: workload)
+    byte_count = tile_count * inputs.dataset.spec.record_byte_count
+    for limits, resource in ((byte_count, 2**50), "memory"), ((2**50, byte_count), "disk"):
+        available = estimate.AvailableResources(*limits)
+        monkeypatch.setattr(estimate, "measure_available_resources", lambda _, a=available: a)
+        with pytest.raises(InputError, match=f"too little {resource}"):
+            estimate.require_host_resources(inputs, tmp_path, host_count=8)
+
+
+@pytest.mark.processes
+def test_starlink_run_that_exhausted_its_machine_is_refused(shared_data):
+    """It had 64.7 GiB in round 21 of about 45 (journal/bugs/estimate-of-large-fleets.md)."""
+    settings = {
+        "constellation.elements": shared_data / "orbits/starlink.tle",
+        "data.source": shared_data / "eurosat_rgb.zip",
+        "training.horizon_s": 86_400,
+        "planner.pilot": False,
+    }
+    inputs = load_inputs(load_scenario(Path(__file__).parents[3] / "examples/orbit.toml", settings))
+    estimated_bytes = estimates.estimate_memory_bytes(inputs, estimates.forecast_workload(inputs))
+    assert 70 <= estimated_bytes / 2**30 <= 95
+
+
+def test_disk_estimate_omits_the_captures_after_the_horizon():
+    settings = {"data.tiles_per_satellite": 20_000, "data.capture_duration_s": 10_000}
+    inputs = load_inputs(load_scenario(None, settings | {"training.horizon_s": 1000}))
+    stored_bytes = inputs.label_counts.sum() / 10 * inputs.dataset.spec.record_byte_count
+    disk_bytes = estimates.estimate_disk_bytes(inputs, estimates.Workload(10, 0))
+    assert 1 <= (disk_bytes - estimates.estimate_base_disk_bytes(inputs)) / stored_bytes <= 1.25

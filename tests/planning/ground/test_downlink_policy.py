@@ -170,3 +170,26 @@ def test_ground_jitters_only_colors_that_vary_as_much_within_a_class(tmp_path, s
     planner.profile = replace(planner.profile, tolerates_color_jitter=tolerates_jitter)
     *_, last = (schedule.recipe for schedule in roll_out(planner, 400)[0] if schedule.ground_round)
     assert last.shifts and bool(last.color_jitter) == has_jitter
+
+
+@pytest.mark.parametrize("tile_bytes", [1e5, 1e2], ids=["slow-downlink", "slow-ground"])
+def test_forecast_of_a_fixed_duration_has_the_tiles_of_its_horizon(monkeypatch, tile_bytes):
+    settings = {"training.objective": "accuracy", "training.horizon_s": 300}
+    settings |= {"training.samples_per_round": 100, "data.tile_bytes": tile_bytes}
+    planner = build_chain_planner(settings, np.full((3, 10), 20_000))
+    monkeypatch.setattr("orbital_rebalancer.planning.ground.forecast.MAX_EPOCH_COUNT", 40)
+    rollout = SitePlanner(planner).rollout
+    forecast, (_, snapshots) = rollout.build_forecast(), roll_out(planner, 300)
+    assert rollout.snapshot.time_s < 150
+    assert forecast.moved_tile_count == pytest.approx(snapshots[-1].ground_counts.sum(), rel=0.25)
+
+
+def test_forecast_counts_the_tiles_that_wait_at_the_satellite_with_the_downlink():
+    settings = {"training.objective": "accuracy", "training.horizon_s": 300}
+    planner = build_chain_planner(settings)
+    load = SitePlanner(planner).rollout.build_forecast().tile_load
+    counts = [
+        0 if s.ground_counts is None else s.ground_counts.sum() for s in roll_out(planner, 300)[1]
+    ]
+    assert load.max_ground_count == np.diff(counts).max()
+    assert 10 < load.max_spooled_count <= 60 < load.total_spooled_count  # A plan covers 60 tiles.

@@ -45,8 +45,8 @@ BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 8 * 2**20, "in-process": 2**16}
 IDLE_SATELLITE_MEMORY_BYTES: dict[Engine, int] = {"processes": 7 * 2**19, "in-process": 2**16}
 """Of a satellite that gets no plan. Both include the kernel's 1.4 MiB for a process."""
-IN_PROCESS_MEMORY_BYTES = 100 * 2**20
-"""For the planners of the engine and of the forecast (journal/in-process-engine.md)."""
+IN_PROCESS_MEMORY_BYTES = 80 * 2**20, 180 * 2**20
+"""For the planners of the engine and of the forecast, from no satellite to a large fleet."""
 IN_PROCESS_WORKER_COUNT = 2
 """With a large model, the in-process engine needs the memory of up to this many model workers."""
 SATELLITE_COPIED_BYTES = 9 * 2**19
@@ -82,8 +82,7 @@ GROUND_SAMPLE_COPY_COUNT = 2
 GROUND_DISK_COPY_COUNT = 2
 """In tensors/, and in the ground's temporary file."""
 
-MAX_CAPTURE_OVERHEAD_BYTES = 4096
-"""A captured tile may have a file of its own."""
+DISK_BLOCK_BYTES = 4096
 BASE_DISK_BYTES = 2 * 2**20
 STORED_STATE_COUNT = 3
 """Optimizer states on disk while a round commits."""
@@ -198,8 +197,6 @@ def estimate_host_disk_bytes(inputs: Inputs, workload: Workload) -> int:
 def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     """Return the peak size of the run directory, with the initial tiles."""
     record_byte_count = inputs.dataset.spec.record_byte_count
-    tile_byte_count = MAX_CAPTURE_OVERHEAD_BYTES + record_byte_count
-    tile_byte_count = tile_byte_count if inputs.dataset.captures else REFERENCE_BYTES
     active_count = inputs.world.satellite_count - workload.idle_satellite_count
     round_count = workload.round_count + 2
     stored_count = workload.moved_tile_count - workload.ground_tile_count
@@ -211,13 +208,22 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
         estimate_host_disk_bytes(inputs, workload)
-        + int(inputs.label_counts.sum()) * tile_byte_count
+        + _estimate_own_tile_bytes(inputs, active_count * round_count)
         + (stored_count + workload.tile_load.total_spooled_count) * record_byte_count
         + workload.moved_tile_count * RECORD_BYTES_PER_MOVED_TILE
         + active_count * satellite_byte_count
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
     return math.ceil(byte_count)
+
+
+def _estimate_own_tile_bytes(inputs: Inputs, plan_count: float) -> float:
+    """A satellite stores its new captures in one file for each of the fleet's plan_count plans."""
+    if not (captures := inputs.dataset.captures):
+        return int(inputs.label_counts.sum()) * REFERENCE_BYTES
+    tile_count = int(np.count_nonzero(captures.times_s <= inputs.scenario.training.horizon_s))
+    block_bytes = min(tile_count, plan_count) * DISK_BLOCK_BYTES
+    return max(tile_count * inputs.dataset.spec.record_byte_count + block_bytes / 2, block_bytes)
 
 
 def estimate_memory_bytes(
@@ -293,7 +299,9 @@ def _estimate_recipe_memory_bytes(
     worker_count = count_model_workers(inputs.trainer.model)
     if engine == "in-process":
         training_bytes = TENSOR_COPY_COUNT * tensor_bytes
-        shared_bytes += IN_PROCESS_MEMORY_BYTES + NETWORK_BYTES_PER_PARAMETER * parameter_count
+        fleet_sizes = 0, LARGE_FLEET_SATELLITE_COUNT
+        shared_bytes += int(np.interp(satellite_count, fleet_sizes, IN_PROCESS_MEMORY_BYTES))
+        shared_bytes += NETWORK_BYTES_PER_PARAMETER * parameter_count
         if worker_count:
             shared_bytes += IN_PROCESS_WORKER_COUNT * call_in_worker(
                 partial(_measure_worker, inputs, recipe)
