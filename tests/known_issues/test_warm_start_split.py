@@ -2,9 +2,8 @@
 
 import numpy as np
 import pytest
-from PIL import Image
 from safetensors.numpy import load, save
-from support.known_issues import guard_setup, is_refused, mark_known_issue
+from support.known_issues import guard_setup, mark_known_issue
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.jobs.inputs import load_inputs
@@ -68,23 +67,3 @@ def test_factory_warm_start_holds_out_no_training_image_of_its_model(tmp_path, m
         training_ids = get_image_ids(first.dataset.training_images)
         assert not training_ids & get_image_ids(first.dataset.test.tiles)
     assert not training_ids & get_image_ids(second.dataset.test.tiles)
-
-
-@mark_known_issue("one RGB image changes the id of every grayscale image of its source")
-def test_training_images_are_recognized_beside_an_added_image(tmp_path):
-    rng, path = np.random.default_rng(0), tmp_path / "model.safetensors"
-
-    def write_image(name, band_count):
-        (tmp_path / "images" / name).parent.mkdir(parents=True, exist_ok=True)
-        pixels = rng.integers(0, 256, (32, 32, band_count), np.uint8)
-        Image.fromarray(pixels.squeeze()).save(tmp_path / "images" / name)
-
-    overrides = {"data.source": tmp_path / "images", "data.skew": "iid", "data.bands": [1]}
-    with guard_setup():
-        for index in range(100):
-            write_image(f"{'AB'[index % 2]}/{index}.png", 1)
-        first = load_inputs(load_scenario(None, overrides))
-        path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
-        write_image("A/added.png", 3)
-    overrides |= {"training.initial_model": path, "data.split_seed": 1}
-    assert is_refused(lambda: load_inputs(load_scenario(None, overrides)).trainer)

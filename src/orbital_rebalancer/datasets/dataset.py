@@ -74,6 +74,7 @@ from orbital_rebalancer.datasets.splits import (
     SplitRecord,
     build_split_ids,
     hash_as_8_bit,
+    hash_both_forms,
     hash_images,
     hash_selected_bands,
     hash_sources,
@@ -94,7 +95,7 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 21
+FORMAT_VERSION = 22
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _BYTES_PER_IMAGE = 2000  # of Python objects, while building
@@ -143,8 +144,8 @@ class Dataset:
     manifest_columns: tuple[str, ...] = ()
     captures: CaptureSchedule | None = None
     """Set by place_tiles if the satellites capture their tiles during the job."""
-    format_8_ids: SplitIds | None = None
-    """If 8-bit images have another sample type here, the ids that format 8 gave them."""
+    alternative_ids: tuple[SplitIds, ...] = ()
+    """The other ids of these images that a model file may have (_Source.recorded_ids)."""
 
     def verify_pixels(self) -> None:
         """Call this after any use of the pixels that base/mapped_arrays.py has not verified."""
@@ -159,7 +160,7 @@ class _CacheRecord(msgspec.Struct):
     fingerprint: str
     notices: tuple[str, ...]
     ids: SplitIds
-    format_8_ids: SplitIds | None
+    alternative_ids: tuple[SplitIds, ...]
     unit_error: str
     """Refuses a new run. A started run uses the same cache entry."""
     training_rows: bytes = b""
@@ -287,7 +288,7 @@ def _decode_dataset(mapping: FileMapping, manifest: ImageManifest | None) -> Dat
         (record.ids.record,),
         record.ids.held_out_ids,
         record.ids.image_ids,
-        format_8_ids=record.format_8_ids,
+        alternative_ids=record.alternative_ids,
     )
     if manifest is None:
         return dataset
@@ -374,11 +375,10 @@ def _build_cache_entry(
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     unit_error = error.encode(errors="replace").decode()
-    ids, format_8_ids = build_split_ids(data, split, np.array(source.image_ids, "<u8")), None
-    if source.ids_as_8_bit not in (None, source.image_ids):
-        ids, format_8_ids = build_split_ids(data, split, np.array(source.ids_as_8_bit, "<u8")), ids
+    id_lists = dict.fromkeys(map(tuple, source.recorded_ids or [source.image_ids]))
+    ids, *alternatives = (build_split_ids(data, split, np.array(row, "<u8")) for row in id_lists)
     content = spec, split_labels, _compute_fingerprint(spec, pixels, split_labels)
-    record = _CacheRecord(*content, notices, ids, format_8_ids, unit_error)
+    record = _CacheRecord(*content, notices, ids, tuple(alternatives), unit_error)
     if manifest is not None:
         record.pixel_hashes = pixel_hashes
         record.training_rows = split.training.astype("<i8").tobytes()
@@ -436,8 +436,12 @@ class _Source(NamedTuple):
     scaling: str = ""
     source_band_count: int | msgspec.UnsetType = msgspec.UNSET
     unit_error: str = ""
-    ids_as_8_bit: list[int] | None = None
-    """The result of hash_as_8_bit, which model files record in place of image_ids."""
+    recorded_ids: Sequence[list[int]] = ()
+    """The ids that a model file records in place of image_ids, and then those of other files.
+
+    A grayscale image has another id beside RGB images. In format 8, so had an 8-bit image that
+    has another sample type here.
+    """
     band_hashes: list[int] | None = None
     """The result of hash_selected_bands, if data.bands is set and images have another size."""
 
@@ -481,16 +485,19 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         for row, image in enumerate(images):
             if manifest and image.missing_share == 1:
                 manifest.reject_row(row, "every pixel of the image is no-data. Remove the row.")
-        hashes = image_ids = ids_as_8_bit = band_hashes = None
+        hashes = band_hashes = None
+        id_lists: list[list[int]] = []
         pairs = zip(listing.readers, images, strict=True)
         readers = [reader for reader, image in pairs if image.missing_share < 1]
         default_bands = choose_bands(listing.readers, []) if data.bands else bands
         if (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
             seeds = data.split_seed, IMAGE_ID_SEED
-            hashes, image_ids = hash_sources(readers, default_bands, seeds)
+            (hashes, image_ids), (_, other_ids) = hash_sources(readers, default_bands, seeds)
+            id_lists = [image_ids, other_ids]
+        ids_as_8_bit: list[list[int]] = []
         if not is_format_8_reading():
             if any(may_have_8_bit_levels(image.pixels) for image in images):
-                ids_as_8_bit = hash_as_8_bit(readers, default_bands)
+                ids_as_8_bit = [ids for (ids,) in hash_as_8_bit(readers, default_bands)]
             if data.bands and data.tile_size != SPLIT_TILE_SIZE:
                 band_hashes = hash_selected_bands(readers, data.bands)
     notices += _describe_images(images)
@@ -510,7 +517,10 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
     labels = np.array([class_indices[name] for name in label_names], np.int64)
     if data.split_by_tile or not hashes:
         hashes = hash_images(stacked, data.split_seed)
-    image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
+    if not id_lists:
+        id_lists = [hash_images(stacked, IMAGE_ID_SEED)]
+        if any(image.pixels.shape[2] == 1 for image in images):
+            id_lists += hash_both_forms((image.pixels for image in images), [IMAGE_ID_SEED])[1]
     values = [
         ImageValues(image.name, image.pixels, image.is_integral, label, image.quantization_steps)
         for image, label in zip(images, label_names, strict=True)
@@ -522,11 +532,11 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         bands,
         tuple(notices),
         hashes,
-        image_ids,
+        id_lists[0],
         images[0].scaling,
         band_count,
         describe_mixed_units(values) or describe_class_units(values),
-        ids_as_8_bit,
+        [*ids_as_8_bit, *id_lists],
         band_hashes,
     )
 

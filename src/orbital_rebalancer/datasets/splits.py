@@ -1,6 +1,6 @@
 """The split of source images: stratified 70/10/20, or as a manifest states it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -60,6 +60,14 @@ class SplitIds(msgspec.Struct, frozen=True):
     record: SplitRecord
 
 
+class SourceHashes(NamedTuple):
+    """Each field has, for each seed, one hash per image."""
+
+    own: list[list[int]]
+    other_form: list[list[int]]
+    """If the source gained its first RGB image, or lost its last. Only grayscale images differ."""
+
+
 def build_split_ids(data: DataSettings, split: Split, ids: NDArray[np.uint64]) -> SplitIds:
     held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
     return SplitIds(ids.tobytes(), held_out_ids, build_split_record(data, split, ids))
@@ -96,28 +104,41 @@ def _make_opaque(reader: ImageReader) -> ImageReader:
     return reader._replace(read_image=lambda: reader.read_image()._replace(has_alpha=False))
 
 
-def hash_sources(
-    readers: Sequence[ImageReader], bands: Sequence[int] | None, seeds: Sequence[int]
-) -> list[list[int]]:
-    """Return, for each seed, the hashes that the images have with the default tile size and bands.
+def _load_default_pixels(
+    readers: Sequence[ImageReader], bands: Sequence[int] | None
+) -> Iterator[Pixels]:
+    """Yield the pixels that the images have with the default tile size and bands.
 
-    An image that those bands would skip as transparent is hashed with its alpha band as data.
+    An image that those bands would skip as transparent has its alpha band as data.
     """
     if bands is not None:  # All bands hold data, but some images may lack the last.
         readers = list(map(_make_opaque, readers))
-    rows, size = [], get_image_size(SPLIT_TILE_SIZE)
+    size = get_image_size(SPLIT_TILE_SIZE)
     for first in range(0, len(readers), _BATCH_IMAGE_COUNT):
         batch = readers[first : first + _BATCH_IMAGE_COUNT]
         for reader, image in zip(batch, load_images(batch, size, None), strict=True):
             pixels = image.pixels
             if image.missing_share == 1:
                 pixels = load_images([_make_opaque(reader)], size, None)[0].pixels
-            band_count = pixels.shape[2]
-            forms = pixels, pixels.repeat(3 if band_count == 1 else 1, axis=2)
-            hashes = [[xxh3_64_intdigest(form.tobytes(), seed) for seed in seeds] for form in forms]
-            rows.append((band_count, hashes))
-    has_rgb = any(band_count == 3 for band_count, _ in rows)  # Then grayscale becomes RGB.
-    return [[hashes[has_rgb][index] for _, hashes in rows] for index in range(len(seeds))]
+            yield pixels
+
+
+def hash_both_forms(images: Iterable[Pixels], seeds: Sequence[int]) -> SourceHashes:
+    """A grayscale image is hashed with one band, and with the three that it has beside RGB."""
+    rows, has_rgb = [], False
+    for pixels in images:
+        forms = pixels, pixels.repeat(3 if pixels.shape[2] == 1 else 1, axis=2)
+        rows.append([[xxh3_64_intdigest(form.tobytes(), seed) for seed in seeds] for form in forms])
+        has_rgb |= pixels.shape[2] == 3
+    by_form = np.array(rows, np.uint64).reshape(-1, 2, len(seeds)).transpose(1, 2, 0).tolist()
+    return SourceHashes(by_form[has_rgb], by_form[not has_rgb])
+
+
+def hash_sources(
+    readers: Sequence[ImageReader], bands: Sequence[int] | None, seeds: Sequence[int]
+) -> SourceHashes:
+    """Return the hashes that the images have with the default tile size and bands."""
+    return hash_both_forms(_load_default_pixels(readers, bands), seeds)
 
 
 def hash_selected_bands(readers: Sequence[ImageReader], bands: Sequence[int]) -> list[int]:
@@ -152,10 +173,10 @@ def may_have_8_bit_levels(resized_pixels: Pixels) -> bool:
     return bool(resized_pixels.dtype != np.uint8 and is_in_range)
 
 
-def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> list[int]:
+def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> SourceHashes:
     """Return the ids of readers. Each image that was converted from 8 bits has its original's."""
     converted = [r._replace(read_image=partial(_convert_to_8_bit, r)) for r in readers]
-    return hash_sources(converted, bands, [IMAGE_ID_SEED])[0]
+    return hash_sources(converted, bands, [IMAGE_ID_SEED])
 
 
 def require_one_split(manifest: ImageManifest, splits: IntArray, ids: NDArray[np.uint64]) -> None:

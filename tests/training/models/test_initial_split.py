@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from PIL import Image
 from safetensors.numpy import load_file, save_file
 
 import orbital_rebalancer as orbital
@@ -305,3 +306,28 @@ def test_weights_that_a_factory_sets_have_an_unknown_split(tmp_path, monkeypatch
     settings = {"training.model": f"unknown_split_factories:{name}", "data.tile_size": 8}
     inputs = load_inputs(orbital.load_scenario(None, SETTINGS | settings))
     assert inputs.tables.has_unknown_split is expected
+
+
+@pytest.mark.parametrize(
+    ("has_rgb_first", "first_bands", "second_bands"),
+    [(False, [1], [1]), (True, [1], [1]), (False, [0, 1, 2], None), (True, None, [0, 1, 2])],
+)
+def test_grayscale_training_images_are_recognized_with_and_without_an_rgb_image(
+    tmp_path, has_rgb_first, first_bands, second_bands
+):
+    rng, path = np.random.default_rng(0), tmp_path / "model.safetensors"
+    images = [rng.integers(0, 256, (32, 32), np.uint8) for _ in range(100)]
+    images.append(rng.integers(0, 256, (32, 32, 3), np.uint8))
+
+    def load_source(name, has_rgb, bands, settings):
+        for index, pixels in enumerate(images[: 100 + has_rgb]):
+            (directory := tmp_path / name / "AB"[index % 2]).mkdir(parents=True, exist_ok=True)
+            Image.fromarray(pixels).save(directory / f"{index}.png")
+        settings |= {"data.source": tmp_path / name, "data.skew": "iid"}
+        return load_inputs(load_scenario(None, settings | ({"data.bands": bands} if bands else {})))
+
+    first = load_source("first", has_rgb_first, first_bands, {})
+    path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
+    settings = {"training.initial_model": path, "data.split_seed": 1}
+    with pytest.raises(InputError, match="was trained on images that this run holds out"):
+        load_source("second", not has_rgb_first, second_bands, settings)

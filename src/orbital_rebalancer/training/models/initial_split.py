@@ -68,11 +68,8 @@ def _match_training_ids(record: SplitRecord, image_ids: bytes) -> BoolArray:
 
 
 def _select_ids(record: SplitRecord, dataset: Dataset) -> Dataset:
-    """Return dataset with the ids of format 8, if record agrees better with those.
-
-    An image that was not converted from 8 bits has the same id in both formats.
-    """
-    if not (ids := dataset.format_8_ids):
+    """Return dataset with the item of its alternative_ids that agrees best with record, if any."""
+    if not dataset.alternative_ids:
         return dataset
 
     def count_matches(candidate: Dataset) -> tuple[int, int, bool]:
@@ -83,10 +80,16 @@ def _select_ids(record: SplitRecord, dataset: Dataset) -> Dataset:
             own_record.training_ids == record.training_ids,
         )
 
-    format_8_dataset = dataclasses.replace(
-        dataset, image_ids=ids.image_ids, held_out_ids=ids.held_out_ids, split_records=(ids.record,)
+    alternatives = (
+        dataclasses.replace(
+            dataset,
+            image_ids=ids.image_ids,
+            held_out_ids=ids.held_out_ids,
+            split_records=(ids.record,),
+        )
+        for ids in dataset.alternative_ids
     )
-    return max(dataset, format_8_dataset, key=count_matches)
+    return max(dataset, *alternatives, key=count_matches)
 
 
 def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
