@@ -39,7 +39,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent, UpdateCorrupted
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import NamedTensors
-from orbital_rebalancer.storage.client_state import ClientStateLog, StateVersions
+from orbital_rebalancer.storage.client_state import ClientStateLog, StateCopies, StateVersions
 from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -143,13 +143,20 @@ class SatelliteExecutor:
         has_barrier: bool,
         flush_frames: Callable[[], None] = lambda: None,
         state_versions: StateVersions | None = None,
+        state_copies: StateCopies | None = None,
     ) -> None:
         """flush_frames writes the queued frames now, instead of after the event."""
         self._flush_frames = flush_frames
         self.machine, machine.has_faults = machine, has_barrier
         self._store = store
+        self._state_copies = state_copies
         self._client_states = ClientStateLog(
-            store.disk, store.record_damage, not has_barrier, state_versions
+            store.disk,
+            store.record_damage,
+            not has_barrier,
+            state_versions,
+            state_copies,
+            machine.satellite,
         )
         self._environment = environment
         self._link_sensor = LinkSensor(machine.satellite, environment.read_contacts)
@@ -327,7 +334,9 @@ class SatelliteExecutor:
         return is_admitted and self._parts.save_parts(effect.parts)
 
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
-        endpoint, message = send.target, send.message
+        endpoint, message, copies = send.target, send.message, self._state_copies
+        if copies and isinstance(message, ReportMessage) and endpoint not in copies.satellites:
+            copies.sync_slots()  # This covers the client state of each update in the report.
         if endpoint >= self._satellite_count and self.machine.is_root and self._role is not None:
             self._role.add_report(message)
         else:

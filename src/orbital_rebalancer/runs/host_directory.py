@@ -27,6 +27,7 @@ from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME
+from orbital_rebalancer.runtime.files.state_copy_file import STATE_COPY_FILE_NAME
 from orbital_rebalancer.runtime.hosts.topology import Deployment
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
@@ -115,6 +116,7 @@ def discard_unstarted_state(directory: RunDirectory) -> None:
         shutil.rmtree(path, ignore_errors=True)
     for path in (
         directory.root / GAUGE_FILE_NAME,
+        directory.root / STATE_COPY_FILE_NAME,
         directory.progress,
         directory.position,
         directory.contacts,

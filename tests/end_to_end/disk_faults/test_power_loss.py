@@ -9,10 +9,16 @@ from support.launchers import ORBIT_SETTINGS, SCENARIO, build_options, list_comm
 from support.power_loss import run_until_power_loss
 
 from orbital_rebalancer.base.engines import ENGINES
+from orbital_rebalancer.runtime.files.state_copy_file import STATE_COPY_FILE_NAME
 
 STATEFUL = {"training.algorithm": "scaffold", "training.horizon_s": 200}
 STATEFUL |= {"cluster.failure_timeout_s": 30}  # The emulation makes all syncs wait for one lock.
+REPLAY = STATEFUL | {"training.algorithm": "fedavgm", "training.replay_share": 0.5}
+REPLAY |= {"training.horizon_s": 300}
+"""Its client states are small enough for copies."""
 CASES = {
+    "replay": (REPLAY, []),
+    "orbit_replay": (ORBIT_SETTINGS | REPLAY, []),
     "moves": (STATEFUL, []),
     "faults": (STATEFUL, ["10,wipe_disk,sat0,", "40,stale_disk,sat2,30", "50,crash,sat4,40"]),
     "orbit": (ORBIT_SETTINGS | STATEFUL | {"training.horizon_s": 120}, []),
@@ -52,6 +58,22 @@ def test_power_loss_changes_no_result(build_case, tmp_path, engine, name, sync_c
     arguments = [*arguments, directory, "--engine", engine]
     run_until_power_loss(directory, "client-state", sync_count, *arguments)
     assert_same_result(directory, expected)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("name", ["replay", "orbit_replay"])
+def test_power_loss_keeps_the_client_states_that_only_their_copies_had(
+    build_case, tmp_path, engine, name
+):
+    (arguments, expected), directory = build_case(name), tmp_path / "run"
+    arguments = [*arguments, directory, "--engine", engine]
+    killed_directory = run_until_power_loss(directory, STATE_COPY_FILE_NAME, 6, *arguments)
+    assert count_state_bytes(directory) < count_state_bytes(killed_directory) / 2
+    assert_same_result(directory, expected)
+
+
+def count_state_bytes(directory):
+    return sum(path.stat().st_size for path in directory.glob("satellites/*/client-state-*"))
 
 
 def test_power_loss_keeps_the_tiles_that_a_crashed_satellite_had_staged(build_case, tmp_path):

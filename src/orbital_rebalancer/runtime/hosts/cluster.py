@@ -36,6 +36,7 @@ from orbital_rebalancer.runtime.files.history_writer import (
     get_start_id,
     truncate_at_holes,
 )
+from orbital_rebalancer.runtime.files.state_copy_file import STATE_COPY_FILE_NAME
 from orbital_rebalancer.runtime.hosts.control import Progress, StopRun
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.hosts.launcher import Launcher
@@ -174,7 +175,8 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
             for satellite in satellites
         }
         write_gauges(host.directory.root, gauges)
-        host.stale_releases_path.unlink(missing_ok=True)
+        for path in host.stale_releases_path, host.directory.root / STATE_COPY_FILE_NAME:
+            path.unlink(missing_ok=True)
     remove_inventory(host.directory, host.topology.host_index)
     history = HistoryWriter(host.history_path)
     history.record(

@@ -61,6 +61,11 @@ class BatchingDisk(DirectoryDisk):
             self._batch.sync_files()
         super().append(name, data)
 
+    def rename(self, name: str, new_name: str) -> None:
+        if name.startswith(CLIENT_STATE_PREFIX):  # The batch would sync the next file of that name.
+            super().sync_file(name)
+        super().rename(name, new_name)
+
     def sync_file(self, name: str) -> None:
         if name.startswith(CLIENT_STATE_PREFIX):
             self._batch.add_path(self._path / name)

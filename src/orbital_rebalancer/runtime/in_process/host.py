@@ -19,6 +19,7 @@ from orbital_rebalancer.runtime.files.contact_file import ContactFile
 from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile, name_start_cause
+from orbital_rebalancer.runtime.files.state_copy_file import StateCopyFile
 from orbital_rebalancer.runtime.hosts.control import BeginEpoch, Progress
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.in_process.deferred_syncs import (
@@ -57,7 +58,7 @@ class _Satellite(SatelliteNode):
         self.send_frame, self.send_notification = loop.send_frame, loop.send_notification
         self.build_leader_config = lambda: loop.leader_config
         self._batch, self._gauge_path = loop.sync_batch, loop.gauge_path
-        super().__init__(loop.host, satellite, loop.history, loop.spill_buffer)
+        super().__init__(loop.host, satellite, loop.history, loop.spill_buffer, loop.state_copies)
         self._start_machine(loop.contacts.read_row, is_fresh)
         self._disk.MAX_OPEN_FILE_COUNT = count_open_files(loop.job.world.satellite_count)
 
@@ -86,6 +87,8 @@ class InProcessHost(InProcessLoop):
     def __init__(self, host: Host, is_fresh: bool, on_progress: Callable[[Progress], None]) -> None:
         job, directory = host.job, host.directory
         self.sync_batch, self.gauge_path = SyncBatch(), directory.root / GAUGE_FILE_NAME
+        flush_syncs = self.sync_batch.sync_files
+        self.state_copies = StateCopyFile(directory.root, host.satellites, flush_syncs)
         log = BatchingLog(directory.commit_log, host.history_path, self.sync_batch)
         super().__init__(job, log, job.build_leader_config(0, directory.root))
         self.host, self._on_progress = host, on_progress
@@ -119,6 +122,7 @@ class InProcessHost(InProcessLoop):
             self.children[satellite].verify_store()
         self.contacts.verify_rows(self.history.record)
         self.history.flush()
+        self.state_copies.close()
         self.log.close()
 
     def record_event(self, event: HistoryEvent) -> None:

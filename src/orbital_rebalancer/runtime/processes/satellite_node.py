@@ -30,6 +30,7 @@ from orbital_rebalancer.runtime.files.capture_log_file import CaptureLogFile
 from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME, GaugeFile
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, get_start_id
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile
+from orbital_rebalancer.runtime.files.state_copy_file import StateCopyFile
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import MAX_ACCOUNT_COPY_BYTES, AccountCopy
@@ -44,9 +45,14 @@ class SatelliteNode:
     SYNCS_GAUGE = True
 
     def __init__(
-        self, host: Host, satellite: int, history: HistoryWriter, spill_buffer: SpillBuffer
+        self,
+        host: Host,
+        satellite: int,
+        history: HistoryWriter,
+        spill_buffer: SpillBuffer,
+        state_copies: StateCopyFile,
     ) -> None:
-        self._spill_buffer = spill_buffer
+        self._spill_buffer, self._state_copies = spill_buffer, state_copies
         self._host, self._satellite, self._history = host, satellite, history
         self.record_event = history.record
         self._has_disk_error = False
@@ -64,7 +70,8 @@ class SatelliteNode:
         )
         self.read_gauge = self._gauge.read_gauge
         self._store.restore_account(self._gauge.read_account_copy())
-        # The copy would undo a scheduled fault that replaces the journal by an older one.
+        # A copy would undo a scheduled fault that replaces a file by an older one.
+        state_copies = None if job.has_faults else self._state_copies
         self._store.max_account_copy_bytes = 0 if job.has_faults else MAX_ACCOUNT_COPY_BYTES
         read_faults = partial(read_camera_faults, host.directory, satellite)
         log_path = host.directory.cameras / str(satellite)
@@ -86,6 +93,7 @@ class SatelliteNode:
             job.has_faults,
             self._flush_buffers,
             self._gauge,
+            state_copies,
         )
         if must_load_role(job, state):
             self._executor.load_role(state.parts)

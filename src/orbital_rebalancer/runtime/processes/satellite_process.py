@@ -31,6 +31,7 @@ from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.files.contact_file import read_contact_row
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.files.state_copy_file import StateCopyFile
 from orbital_rebalancer.runtime.hosts.control import (
     CHILD_MESSAGE_BYTES,
     ArmedFaults,
@@ -69,7 +70,9 @@ class SatelliteProcess(SatelliteNode):
     def __init__(self, host: Host, satellite: int, control: socket.socket, is_fresh: bool) -> None:
         job, topology = host.job, host.topology
         spill_buffer = SpillBuffer(host.directory.root, MAX_PENDING_TILE_BYTES)
-        super().__init__(host, satellite, HistoryWriter(host.history_path), spill_buffer)
+        state_copies = StateCopyFile(host.directory.root, host.satellites)
+        history = HistoryWriter(host.history_path)
+        super().__init__(host, satellite, history, spill_buffer, state_copies)
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
         self.build_leader_config = lambda: job.role_config
