@@ -144,9 +144,13 @@ class SatelliteExecutor:
         flush_frames: Callable[[], None] = lambda: None,
         state_versions: StateVersions | None = None,
         state_copies: StateCopies | None = None,
+        commit_debits: Callable[[], None] = lambda: None,
     ) -> None:
-        """flush_frames writes the queued frames now, instead of after the event."""
-        self._flush_frames = flush_frames
+        """flush_frames writes the queued frames now, instead of after the event.
+
+        commit_debits completes the gauge syncs that the host's satellites have deferred.
+        """
+        self._flush_frames, self._commit_debits = flush_frames, commit_debits
         self.machine, machine.has_faults = machine, has_barrier
         self._store = store
         self._state_copies = state_copies
@@ -289,6 +293,7 @@ class SatelliteExecutor:
         self._shutdown = effect
 
     def _send_call(self, call: effects.SendCall, _: bool) -> None:
+        self._commit_debits()
         self._call_tags[call.endpoint], self._idle_task = call.message.tag, None
         self._environment.send_frame(call.endpoint, encode(call.message))
 
@@ -335,6 +340,8 @@ class SatelliteExecutor:
 
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
         endpoint, message, copies = send.target, send.message, self._state_copies
+        if endpoint >= self._satellite_count or isinstance(message, TileChunk):
+            self._commit_debits()
         if copies and isinstance(message, ReportMessage) and endpoint not in copies.satellites:
             copies.sync_slots()  # This covers the client state of each update in the report.
         if endpoint >= self._satellite_count and self.machine.is_root and self._role is not None:

@@ -9,6 +9,10 @@ from support.launchers import ORBIT_SETTINGS, SCENARIO, build_options, list_comm
 from support.power_loss import run_until_power_loss
 
 from orbital_rebalancer.base.engines import ENGINES
+from orbital_rebalancer.records.history import Debited
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.results.fault_history import read_debits
+from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME, read_gauges
 from orbital_rebalancer.runtime.files.state_copy_file import STATE_COPY_FILE_NAME
 
 STATEFUL = {"training.algorithm": "scaffold", "training.horizon_s": 200}
@@ -69,6 +73,20 @@ def test_power_loss_keeps_the_client_states_that_only_their_copies_had(
     arguments = [*arguments, directory, "--engine", engine]
     killed_directory = run_until_power_loss(directory, STATE_COPY_FILE_NAME, 6, *arguments)
     assert count_state_bytes(directory) < count_state_bytes(killed_directory) / 2
+    assert_same_result(directory, expected)
+
+
+@pytest.mark.parametrize(("name", "sync_count"), [("replay", 9), ("orbit_replay", 40)])
+def test_power_loss_keeps_each_recorded_debit(build_case, tmp_path, name, sync_count):
+    """The kernel may write the history at any time, so all of it survives here."""
+    (arguments, expected), directory = build_case(name), tmp_path / "run"
+    arguments = [*arguments, directory]
+    killed_directory = run_until_power_loss(directory, GAUGE_FILE_NAME, sync_count, *arguments)
+    shutil.copytree(killed_directory / "history", directory / "history", dirs_exist_ok=True)
+    gauges, debits = read_gauges(directory), read_debits(RunDirectory(directory), Debited)
+    assert debits
+    for (satellite, _), loads in debits.items():
+        assert all(gauges[satellite].time_s > start_s for start_s, *_ in loads)
     assert_same_result(directory, expected)
 
 

@@ -110,7 +110,7 @@ def call_in_worker(
         return await_result()
 
 
-def _open_unnamed_file() -> IO[bytes]:
+def open_unnamed_file() -> IO[bytes]:
     """In memory on Linux, so that a full disk cannot lose a worker's error."""
     if not psutil.LINUX:
         return tempfile.TemporaryFile()
@@ -126,7 +126,7 @@ class _Worker:
     """
 
     def __init__(self, function: Callable[[Item], object], items: Sequence[Item]) -> None:
-        self._file, self._offset = _open_unnamed_file(), 0
+        self._file, self._offset = open_unnamed_file(), 0
         self._size_reader, size_writer = os.pipe()
         parent_pid, self._call = os.getpid(), allocate_call_state()
         self._pid: int | None = os.fork()

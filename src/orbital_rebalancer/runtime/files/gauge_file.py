@@ -112,6 +112,7 @@ class GaugeFile:
         self._directory, self._offset = directory, satellite * SLOT_BYTES
         self._start_id, self._syncs = start_id, syncs
         self._synced_slot: bytes | None = None
+        self._is_name_durable = False
         self._record_damage = record_damage
         self._slot = slot = _decode_slot(data := self._read_slot())
         """What was last written."""
@@ -135,18 +136,22 @@ class GaugeFile:
         slot = _decode_slot(self._read_slot())
         return slot.account_copy if slot else None
 
-    def write_gauge(self, gauge: Gauge, account_copy: AccountCopy | None = None) -> None:
-        """If syncs, return once both are durable, so that no power loss undoes a debit."""
+    def write_gauge(
+        self, gauge: Gauge, account_copy: AccountCopy | None = None, defers_sync: bool = False
+    ) -> None:
+        """If syncs, return once both are durable, unless the caller defers_sync to a commit."""
         self._slot = StoredGauge(gauge, self._start_id, account_copy, self.state_versions)
         slot = _encode_slot(*self._slot)
         if slot == self._synced_slot and slot == self._read_slot():
             return
         os.pwrite(self._descriptor, slot, self._offset)
-        if not self._syncs:
+        self._synced_slot = None
+        if defers_sync or not self._syncs:
             return
         os.fdatasync(self._descriptor)
-        if self._synced_slot is None:
+        if not self._is_name_durable:
             sync_path(self._directory)
+            self._is_name_durable = True
         self._synced_slot = slot
 
     def write_state_versions(self, versions: tuple[int, ...]) -> None:

@@ -3,7 +3,7 @@
 import errno
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
@@ -74,11 +74,12 @@ def truncate_at_holes(directory: Path) -> None:
         os.truncate(path, position)
 
 
-def sync_history_forever(directory: Path) -> None:
+def sync_history_forever(directory: Path, commit_events: Callable[[], None] = lambda: None) -> None:
     """Bound what a power loss cuts from the history, in a process of its own."""
     sync_path(directory.parent)
     synced_times_ns: dict[Path, int] = {}
     while True:
+        commit_events()
         for path in (*directory.glob("*.jsonl"), directory):
             if (time_ns := path.stat().st_mtime_ns) != synced_times_ns.get(path):
                 synced_times_ns[path] = time_ns
@@ -111,16 +112,21 @@ class HistoryWriter:
     def flush(self) -> None:
         """Append the queued events. The leading newline ends a killed writer's partial line."""
         if self._events:
-            data = b"\n" + encode_events(self._events)
-            try:
-                # After a short write, the next one repeats the cut line, or raises the cause.
-                while (byte_count := os.write(self._descriptor, data)) < len(data):
-                    if not byte_count:
-                        raise OSError(errno.EIO, "A write made no progress")
-                    data = data[data.rindex(b"\n", 0, byte_count + 1) :]
-            except OSError as error:
-                raise OSError(error.errno, error.strerror, str(self._path)) from None
+            self._append_lines(b"\n" + encode_events(self._events))
             self._events.clear()
+
+    def _append_lines(self, data: bytes) -> None:
+        self._append_all(self._descriptor, data)
+
+    def _append_all(self, descriptor: int, data: bytes) -> None:
+        try:
+            # After a short write, the next one repeats the cut line, or raises the cause.
+            while (byte_count := os.write(descriptor, data)) < len(data):
+                if not byte_count:
+                    raise OSError(errno.EIO, "A write made no progress")
+                data = data[data.rindex(b"\n", 0, byte_count + 1) :]
+        except OSError as error:
+            raise OSError(error.errno, error.strerror, str(self._path)) from None
 
     def close(self) -> None:
         """Make the file durable and close it."""

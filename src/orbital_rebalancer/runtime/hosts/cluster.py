@@ -29,7 +29,8 @@ from orbital_rebalancer.records.history import HostStarted
 from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.runtime.files.gauge_file import StoredGauge, write_gauges
+from orbital_rebalancer.runtime.files.gauge_file import GAUGE_FILE_NAME, StoredGauge, write_gauges
+from orbital_rebalancer.runtime.files.history_stage import HistoryStage
 from orbital_rebalancer.runtime.files.history_writer import (
     HistoryWriter,
     choose_history_path,
@@ -234,6 +235,8 @@ def run_host(
     if is_in_process:
         raise_for_stop(run_in_process(host, is_fresh, on_progress, tasks))
         return provisioning_wall_s
+    stage = HistoryStage(history_path, directory.root / GAUGE_FILE_NAME)
+    host = replace(host, history_stage=stage)
 
     async def run_launcher() -> tuple[StopRun | None, bool]:
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))
@@ -242,6 +245,7 @@ def run_host(
     try:
         stop, is_history_fetched = asyncio.run(run_launcher())
     finally:
+        stage.close()
         shutil.rmtree(host.shared_array_directory, ignore_errors=True)
     raise_for_stop(stop)
     if topology.host_index > 0 and not is_history_fetched:

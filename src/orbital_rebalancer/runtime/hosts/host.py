@@ -6,6 +6,7 @@ from pathlib import Path
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.files.history_stage import HistoryStage
 from orbital_rebalancer.runtime.hosts.control import CompareLibraries
 from orbital_rebalancer.runtime.hosts.topology import ClusterTopology, Deployment
 from orbital_rebalancer.runtime.processes.activity import SharedCounters
@@ -37,6 +38,8 @@ class Host:
     counters: SharedCounters
     workers: ModelWorkers | None = None
     training_queue: TrainingQueue | None = None
+    history_stage: HistoryStage | None = None
+    """None in the in-process engine."""
 
     @property
     def satellites(self) -> range:

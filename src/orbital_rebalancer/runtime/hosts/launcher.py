@@ -26,10 +26,9 @@ from orbital_rebalancer.records.history import (
 from orbital_rebalancer.runtime.faults.history_scanner import open_history_scanner
 from orbital_rebalancer.runtime.faults.injector import Injector
 from orbital_rebalancer.runtime.files.contact_file import ContactFile
+from orbital_rebalancer.runtime.files.history_stage import StagingWriter, commit_history_forever
 from orbital_rebalancer.runtime.files.history_writer import (
-    HistoryWriter,
     get_start_id,
-    sync_history_forever,
 )
 from orbital_rebalancer.runtime.files.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.hosts.control import (
@@ -90,7 +89,8 @@ class Launcher:
         self._on_progress = on_progress
         self._write_inventory = write_inventory
         self._loop = asyncio.get_running_loop()
-        self._history = HistoryWriter(host.history_path)
+        assert host.history_stage is not None, "run_host creates it for real processes"
+        self._stage, self._history = host.history_stage, StagingWriter(host.history_stage)
         self._contacts = ContactFile(host.directory)
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
@@ -166,6 +166,7 @@ class Launcher:
             self._supervisor.kill_children()
             if self._host.workers is not None:
                 self._host.workers.listener.close()
+            self._history.stop_staging()
             self._contacts.verify_rows(self._history.write)
             self._history.write(HostStopped())
             self._history.close()
@@ -205,7 +206,7 @@ class Launcher:
             """Only monitor_log returns."""
             self._request_stop(outcome if isinstance(outcome, StopRun) else StopRun("finished"))
 
-        function = partial(sync_history_forever, host.directory.history)
+        function = partial(commit_history_forever, self._stage)
         start_service("the history sync", function, (timeout_s, DISK_TIMEOUT_FACTOR * timeout_s))
         if (workers := host.workers) is not None:
             timeouts_s = timeout_s, self._settings.stall_timeout_s

@@ -94,6 +94,7 @@ class SatelliteNode:
             self._flush_buffers,
             self._gauge,
             state_copies,
+            self._commit_debits,
         )
         if must_load_role(job, state):
             self._executor.load_role(state.parts)
@@ -106,6 +107,9 @@ class SatelliteNode:
 
     def _flush_buffers(self) -> None:
         """Write the queued events and frames, if the engine does not do that after each step."""
+
+    def _commit_debits(self) -> None:
+        """Complete the deferred syncs of gauges, if the engine does not batch them by itself."""
 
     def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
         return config

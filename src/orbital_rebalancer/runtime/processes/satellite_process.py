@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -29,8 +30,9 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteConfig
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runtime.files.contact_file import read_contact_row
-from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.files.history_stage import CommittingDisk, StagingWriter
 from orbital_rebalancer.runtime.files.state_copy_file import StateCopyFile
 from orbital_rebalancer.runtime.hosts.control import (
     CHILD_MESSAGE_BYTES,
@@ -40,11 +42,17 @@ from orbital_rebalancer.runtime.hosts.control import (
 )
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.runtime.processes.activity import set_parity
-from orbital_rebalancer.runtime.processes.children import Main, enter_batch_scheduling
+from orbital_rebalancer.runtime.processes.children import (
+    Main,
+    abort_process,
+    enter_batch_scheduling,
+)
 from orbital_rebalancer.runtime.processes.satellite_node import SatelliteNode
 from orbital_rebalancer.runtime.processes.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.processes.shared_arrays import share_array
 from orbital_rebalancer.runtime.processes.training_queue import TrainingQueue
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.training.round import ClientResult, compute_update
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
@@ -71,8 +79,9 @@ class SatelliteProcess(SatelliteNode):
         job, topology = host.job, host.topology
         spill_buffer = SpillBuffer(host.directory.root, MAX_PENDING_TILE_BYTES)
         state_copies = StateCopyFile(host.directory.root, host.satellites)
-        history = HistoryWriter(host.history_path)
-        super().__init__(host, satellite, history, spill_buffer, state_copies)
+        assert host.history_stage is not None, "run_host creates it for real processes"
+        self._writer, self._local_satellites = StagingWriter(host.history_stage), host.satellites
+        super().__init__(host, satellite, self._writer, spill_buffer, state_copies)
         self._control = control
         self._progress = SatelliteProgress(host.counters, satellite)
         self.build_leader_config = lambda: job.role_config
@@ -97,6 +106,31 @@ class SatelliteProcess(SatelliteNode):
         self._armed_tag = Tag(0, 0, 0)
         self._is_relaying = False
         """Whether the present event is a RelayedCall, whose reply takes the same path."""
+
+    def _build_disk(self, directory: Path) -> DirectoryDisk:
+        return CommittingDisk(directory, self._report_disk_error, self._commit_own_events)
+
+    def _commit_own_events(self) -> None:
+        try:
+            self._writer.commit_own_events()
+        except OSError as error:  # The store would take it for an error of its own disk.
+            abort_process(error)
+
+    def write_gauge(self, gauge: Gauge, account_copy: AccountCopy | None) -> None:
+        self._gauge.write_gauge(gauge, account_copy, defers_sync=self._writer.is_staging)
+        if self._writer.is_staging:
+            self._writer.add_debit()
+
+    def _commit_debits(self) -> None:
+        if self._writer.is_staging:
+            self._writer.stop_staging()
+
+    def _run_handler(self, handler: Callable[[], None], is_call: bool = False) -> None:
+        """The injector of scheduled faults reads the history, so their jobs stage nothing."""
+        self._writer.is_staging = not (is_call or self._host.job.has_faults)
+        handler()
+        self._flush_buffers()
+        self._writer.is_staging = False
 
     def _adapt_config(self, config: SatelliteConfig) -> SatelliteConfig:
         host = self._host
@@ -139,10 +173,9 @@ class SatelliteProcess(SatelliteNode):
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
         with self._progress.track_training():
             if self._queue is None:
-                self._executor.train()
+                self._run_handler(self._executor.train)
             else:
                 self._train_in_order(self._queue)
-        self._flush_buffers()
         self._trim_heap()
 
     def _train_in_order(self, queue: TrainingQueue) -> None:
@@ -153,7 +186,7 @@ class SatelliteProcess(SatelliteNode):
                 self._trim_heap()
                 self._dispatch_while(lambda: machine.needs_training, delay_s)
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
-            self._executor.train()
+            self._run_handler(self._executor.train)
 
     def _compute_update_locally(self, *arguments: Any) -> ClientResult:
         """After a worker's failure. The lock bounds the host's memory if all requests fail."""
@@ -185,6 +218,8 @@ class SatelliteProcess(SatelliteNode):
         if self._is_relaying and len(frame) <= MAX_RELAYED_BYTES:
             self.send_notification(RelayedCall(self._satellite, frame))
             return
+        if endpoint not in self._local_satellites:
+            self._commit_debits()
         if self._links.is_congested(endpoint, has_tiles := is_tile_frame(frame)):
             self._flush_buffers()
             while self._links.is_congested(endpoint, has_tiles) and not self._is_down(endpoint):
@@ -201,6 +236,7 @@ class SatelliteProcess(SatelliteNode):
         return host.job.has_faults and endpoint in self._read_armed_faults().down
 
     def send_notification(self, notification: Notification | RelayedCall) -> None:
+        self._commit_debits()
         self._history.flush()  # the notification may end the attempt, and then this process
         self._control.send(encode(notification))
 
@@ -257,8 +293,7 @@ class SatelliteProcess(SatelliteNode):
         is_new_plan = isinstance(event, PlanMessage) and event.tag > machine.tag
         previous_tag, was_executing = machine.tag, machine.is_executing
         had_replica = machine.has_replica
-        self._executor.handle_event(event)
-        self._flush_buffers()
+        self._run_handler(partial(self._executor.handle_event, event), is_call)
         if had_replica and not machine.has_replica:  # In a long job, many have been standbys.
             trim_heap()
         is_new_plan |= is_call and machine.tag > previous_tag  # a leader's own plan
