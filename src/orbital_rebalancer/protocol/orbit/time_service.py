@@ -74,6 +74,8 @@ class TimeService:
         self._statuses: dict[int, Status] = {}
         self._failures: dict[int, tuple[float, float]] = {}
         """For each satellite whose status is unknown: since when, and when to poll it."""
+        self._recoveries_s: dict[int, float] = {}
+        """When each last left _failures. A later call at that time may still change its parcels."""
         self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
         self._needs_poll = log.committed.lease > 0
         self._polled_epoch = self._call_count = 0
@@ -195,7 +197,10 @@ class TimeService:
             return None
         self._time_s = max(self._time_s, reply.clock_s)
         state: effects.ClusterState = yield effects.InspectCluster()
-        recovery_s = self._time_s if self._failures.pop(node, None) else state.get_recovery_s(node)
+        if self._failures.pop(node, None):
+            self._recoveries_s[node] = self._time_s
+        has_just_recovered = self._recoveries_s.get(node) == self._time_s
+        recovery_s = self._time_s if has_just_recovered else state.get_recovery_s(node)
         for parcel in reply.parcels if recovery_s == self._time_s else ():
             # A parcel that was due while its satellite was down was not sent, so it starts again.
             row = self._config.read_contact(parcel.route[0])
