@@ -25,7 +25,7 @@ arrive in any order, and all became versions. If the third is committed first, t
 | Wait only while the versions that meet the target in a row and the waiting checkpoints are fewer than three (chosen) | Until then no commit could end the job, so waiting costs nothing. It ends after one heartbeat interval, since a rescuer starts from the committed head. |
 
 Waiting is not free while forks compete. In a test, a rescuer's short report was committed while the returned leader's longer one waited. The fork that arrives first now keeps its
-precedence, and nothing waits during a rescue. Another test had passed only because an abandoned fork's reports never left the queue, which made the ground answer every report.
+precedence, and during a rescue a report waits for only 10 s. Another test had passed only because an abandoned fork's reports never left the queue, which made the ground answer every report.
 The ground now drops those, and answers at once when it commits a takeover, a rescue or a restart.
 
 The model `reports` has a clause and a counterexample for each rule. With four checkpoints it has 14,277 states.
@@ -36,3 +36,38 @@ parcels, which was the case that the pause was made for.
 ## An outdated checkpoint
 The leader already left a checkpoint out if one five intervals later would arrive as soon. That assumes a fast downlink. It now also leaves one out if the downlink is slower than
 checkpoints are produced, the next one gets the same slot, and the next three end no later than this one and two more would.
+
+## Which leader the ground watches
+The ground kept the latest deadline that any heartbeat had promised, and watched the author of each committed report. With late bundles, both are usually former leaders.
+
+| Option | Why not, or why |
+|---|---|
+| The newest heartbeat wins | An abandoned fork's may be the newest. And once a rescuer is heard, the ground forgets the leader whose late report then abandons that rescuer. |
+| The newest of each leader | `pairwise` has dozens of leaders between two commits, and each commit logs the ground's state. |
+| The newest of each fork, where a chain replaces those that it continues (chosen) | One heartbeat without forks. |
+
+A heartbeat that arrives after its own promise proves nothing about the present. It extends a probe by one interval, since a congested link makes all of them late, but cancels no rescue.
+If a late report of a leader that has failed its probe abandons the rescuer, the next one follows after 10 s, without another probe.
+
+## Timeouts and the probation
+| Rule before | Rule now |
+|---|---|
+| A reply was due after 1.5 times its planned round trip, and one interval. | The factor is gone. The round trip is mostly waits for contacts, which are exact. |
+| A probe's timeout began again when it left, so the wait for a station counted twice. | It is computed anew from the relay that has accepted the probe. |
+| A holder that had never answered was probed, although it cannot answer without its Grant. | The Grant counts as the probe, unless the model is uplinked with it. |
+| All rescuers of a head shared one probation, of up to the time since that head. | Each has its own. It is also at most what the silent leader is known to have led, and two intervals. |
+
+Sending the Grant again with the probe was considered. A rescuer's Grant takes as long, goes to the satellite that is best now, and needs no new rule on the satellites.
+
+## A report replaces a heartbeat
+A report that is planned to arrive before the promised time keeps that promise, and makes the next one. It asks for a renewal as often as heartbeats did.
+The leader does not rely on this once it knows of a failure or has been probed, since a heartbeat interrupts other parcels and a checkpoint does not.
+
+A first version made a new promise in every report. That delays the detection of a crash by half an interval on average, so a report now makes one only if the next might be too late.
+
+| `ocean`, seed 1, 1,000 tiles a satellite, 72 rounds | Heartbeats | Renewals | Reports | Standbys | All hops | Mission time |
+|---|---|---|---|---|---|---|
+| c596d0f1 | 133 | 133 | 603 | 257 | 1,133 | 243.1 s |
+| Now | 23 | 134 | 603 | 257 | 1,024 | 243.1 s |
+
+The rest is promised. A checkpoint is due after every round until round 100, each standby needs every sum, and the planner reads the accuracies from the renewals.

@@ -15,6 +15,7 @@ import chain
 import reports
 import roles
 import supply
+import watch
 from search import Bounds, run_walks, search_states
 
 MODELS = {
@@ -22,10 +23,13 @@ MODELS = {
     "roles": roles.RoleModel,
     "supply": supply.SupplyModel,
     "reports": reports.ReportModel,
+    "watch": watch.WatchModel,
 }
 CLAUSES = {
     clause: (module, model_class)
-    for module, model_class in zip((chain, roles, supply, reports), MODELS.values(), strict=True)
+    for module, model_class in zip(
+        (chain, roles, supply, reports, watch), MODELS.values(), strict=True
+    )
     for clause in module.CLAUSES
 }
 ABLATION_BOUNDS = {

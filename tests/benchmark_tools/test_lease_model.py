@@ -17,6 +17,7 @@ CLAUSES = """
     loser_keeps_state abandoned_fork_stops meter named_checkpoint published_model uplink_fallback
     proof_of_life uplink_outlasts_timeout separate_sums separate_handoffs lease_entry
     repeated_entries pooled_entries newer_checkpoint reordering reordering_streak reordering_timeout
+    newest_heartbeat named_branch commit_reviews_watch heartbeat_per_fork
 """.split()  # noqa: SIM905
 
 
@@ -39,6 +40,7 @@ def test_each_removed_clause_has_a_counterexample():
         "search supply satellite_count=2",
         "search chain plan_count=1",
         "search reports plan_count=4",
+        "search watch plan_count=5",
     ],
 )
 def test_full_rules_have_no_counterexample(command):

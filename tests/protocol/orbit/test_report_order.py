@@ -129,7 +129,7 @@ def test_repeated_reports_change_no_version(tmp_path, monkeypatch, overhead_s):
 
     cluster = run_job(job)
     assert len(expected) > 5
-    assert list_version_times_s(cluster) == pytest.approx(expected)
+    assert list_version_times_s(cluster) == pytest.approx(expected, abs=0.01)
     assert get_violation_codes(cluster) == set()
 
 

@@ -119,7 +119,10 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     """The satellite to answer. None confirms that the sender no longer leads."""
     next_arrival_s: float
     branch: tuple[bytes, ...] | None = None
-    """After a failure, the digest prefixes of the sender's chain from its last renewal on."""
+    """The digest prefixes of the sender's chain from its last renewal on."""
+    time_s: float = 0.0
+    """When it was sent. Before format 9, that was omitted, and so was branch without a failure."""
+    needs_renewal: bool = True
     busy_until_s: float = 0.0
     """Without a leader: the end of its last epoch. Satellites refuse a plan that starts earlier."""
 
@@ -146,6 +149,8 @@ class Report(Bundle, frozen=True, kw_only=True):
     """The horizon_s and energy_budget_wh from which stop follows."""
     energy_wh: float = 0.0
     """Of a final report: what no commit has counted, including this bundle."""
+    heartbeat: Heartbeat | None = None
+    """The promise that held when it was sent."""
 
     @property
     def head_hash(self) -> bytes:
@@ -198,6 +203,12 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     """See Grant."""
     heartbeat_s: float = 0.0
     """The planned arrival of the last heartbeat."""
+    promised_s: float = 0.0
+    """The last Heartbeat.next_arrival_s."""
+    next_renewal_s: float = 0.0
+    """From then on, a report that replaces a heartbeat asks for a renewal."""
+    was_probed: bool = False
+    """Whether a heartbeat has been overdue. No report replaces one after that."""
 
 
 class Replication(Bundle, frozen=True, kw_only=True):

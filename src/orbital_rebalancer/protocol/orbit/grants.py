@@ -30,7 +30,6 @@ from orbital_rebalancer.records.routes import RouteRequest, Routing
 
 MAX_CONNECTED_LATENCY_S = 1.0
 """A small bundle that takes longer waits for a contact."""
-PROBE_LATENCY_FACTOR = 1.5
 GRANT_NEED_PREFIX = "carrying the lease and its model to"
 
 
@@ -83,8 +82,7 @@ class GroundOutbox:
             arrival_s = yield from forwarder.predict_arrival_s(
                 leader, forwarder.node, arrival_s, self._log.committed
             )
-        slack_s = self.compute_interval_s()
-        return PROBE_LATENCY_FACTOR * (arrival_s - forwarder.time_s) + slack_s
+        return arrival_s - forwarder.time_s + self.compute_interval_s()
 
 
 class GrantSender:
@@ -167,7 +165,10 @@ class GrantSender:
         self._state.supply, self.fragments = None, {}
 
     def send_grant(self, holder: int) -> Effects[str]:
-        """The job's first Grant takes the model with it, since nothing is known to have failed."""
+        """The job's first Grant takes the model with it, since nothing is known to have failed.
+
+        A Grant without an uplink counts as a probe, since a holder that lacks it could answer none.
+        """
         state, committed = self._state, self._log.committed
         self.cancel_supply()
         checkpoint_holders = [satellite for _, satellite in self.list_checkpoint_holders()]
@@ -185,6 +186,7 @@ class GrantSender:
         if reason := self._find_obstacle(source[1].arrival_s if source else arrival_s, energy_wh):
             return reason
         self._post_grant(grant, routing)
+        name = state.bundle_queue.outbox[-1].bundle
         is_first = (committed.lease, state.rescue_count) == (1, 0)
         if source and source[0] is not None:
             yield from self._ask_checkpoint_holder(state.supply, source[0], source[1])
@@ -192,6 +194,8 @@ class GrantSender:
             self._uplink_model(state.supply, weights, source[1])
         state.avoided_relays = tuple(sorted(avoided | self._list_relays(routing)))
         yield from self._await_holder(arrival_s)
+        if not state.supply.uplink:
+            state.probes[name] = state.due_s - self._forwarder.time_s
         return ""
 
     def answer_request(self, request: ModelRequest) -> Effects[str]:

@@ -49,6 +49,8 @@ MAX_REPEATED_SHARE = 1.0
 """That ratio, once the leader knows of a failure."""
 RESEND_DELAY_S = 5.0
 """A report counts as lost if the ground lacks it this long after its planned commit."""
+MAX_LEADERSHIP_TRANSFER_DELAY_S = 10.0
+"""A leadership transfer avoids the known failures only if that delays it by no more than this."""
 MIN_TAKEOVER_DELAY_S = 1.5
 TAKEOVER_LATENCY_FACTOR = 3
 """A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
@@ -90,6 +92,12 @@ class LeaderOutbox:
         self.posted_steps: dict[int, Replication] = {}
         """By standby, the bundles with a sum that replicate_plan has posted."""
 
+    @property
+    def _has_failures(self) -> bool:
+        """Whether this leader knows of a failed satellite or link, or has lost a report."""
+        state, downlink = self._replica.state, self._leader_state.downlink
+        return bool(state.silent.any() or state.failed_links or downlink.pause_end_s)
+
     def measure_checkpoint(self) -> Effects[None]:
         """Route a checkpoint without sending it, if a budget needs its cost before the first."""
         downlink, forwarder = self._leader_state.downlink, self._forwarder
@@ -115,20 +123,59 @@ class LeaderOutbox:
         replica = self._replica
         return compute_heartbeat_interval_s(time_s, replica.state, replica.renewal.time_s)
 
-    def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
+    def _build_heartbeat(self, leader: int, needs_renewal: bool) -> Heartbeat:
+        return Heartbeat(
+            lease=self._lease,
+            leader=leader,
+            next_arrival_s=self._leader_state.downlink.promised_s,
+            branch=self._replica.list_digest_prefixes(),
+            time_s=self._forwarder.time_s,
+            needs_renewal=needs_renewal,
+        )
+
+    def _renew_promise(self, leader: int, busy_until_s: float) -> Effects[None]:
         """Promise the next heartbeat from leader, which cannot send one before busy_until_s."""
-        leader_state, forwarder, state = self._leader_state, self._forwarder, self._replica.state
+        forwarder, downlink = self._forwarder, self._leader_state.downlink
         send_s = busy_until_s + self._compute_interval_s(forwarder.time_s)
-        downlink = leader_state.downlink
         downlink.next_heartbeat = leader, send_s
-        arrival_s = yield from forwarder.predict_arrival_s(leader, self._ground, send_s, state)
-        heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
-        is_contested = leader_state.roles.succession or leader_state.conceded_epoch is not None
-        if is_contested or state.dead_links or state.silent.any():
-            heartbeat = replace(heartbeat, branch=self._replica.list_digest_prefixes())
-        downlink.heartbeat_s = arrival_s = yield from self._send_bundle(self._ground, heartbeat)
+        downlink.promised_s = yield from forwarder.predict_arrival_s(
+            leader, self._ground, send_s, self._replica.state
+        )
+
+    def _await_renewal(self, leader: int, busy_until_s: float, arrival_s: float) -> Effects[None]:
+        """A heartbeat that asks for one is planned to reach the ground at arrival_s."""
+        downlink = self._leader_state.downlink
+        downlink.heartbeat_s = arrival_s
+        downlink.next_renewal_s = busy_until_s + self._compute_interval_s(self._forwarder.time_s)
         if self.spending.has_budget and downlink.answer_due_s == math.inf and arrival_s < math.inf:
             downlink.answer_due_s = yield from self._predict_answer_due_s(leader, arrival_s)
+
+    def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
+        """See _renew_promise."""
+        yield from self._renew_promise(leader, busy_until_s)
+        heartbeat = self._build_heartbeat(leader, needs_renewal=True)
+        arrival_s = yield from self._send_bundle(self._ground, heartbeat)
+        yield from self._await_renewal(leader, busy_until_s, arrival_s)
+
+    def _replace_heartbeat(
+        self, report: Report, arrival_s: float, busy_until_s: float
+    ) -> Effects[Report]:
+        """Let report do the work of the next heartbeat, if it arrives in time and nothing fails.
+
+        It makes a new promise only if the next report might be too late for the present one, since
+        that delays the detection of a failure.
+        """
+        downlink, node = self._leader_state.downlink, self._forwarder.node
+        if self._has_failures or downlink.was_probed or arrival_s > downlink.promised_s:
+            return report
+        time_s = self._forwarder.time_s
+        gap_s = busy_until_s - time_s + CHECKPOINT_SHARE * time_s
+        send_s = downlink.next_heartbeat[1] if downlink.next_heartbeat else 0.0
+        if min(downlink.promised_s - arrival_s, send_s - busy_until_s) < gap_s:
+            yield from self._renew_promise(node, busy_until_s)
+        if needs_renewal := downlink.next_renewal_s < busy_until_s:
+            yield from self._await_renewal(node, busy_until_s, arrival_s)
+        return replace(report, heartbeat=self._build_heartbeat(node, needs_renewal))
 
     def _predict_answer_due_s(self, leader: int, heartbeat_s: float) -> Effects[float]:
         """Return infinity if the ground omits the answer, so that its silence says nothing."""
@@ -248,6 +295,7 @@ class LeaderOutbox:
             leader=self._forwarder.node,
             parent_hash=parent_hash,
             entries=replica.list_entries_after(parent_hash) or [],
+            heartbeat=self._build_heartbeat(self._forwarder.node, needs_renewal=False),
         )
 
     def _build_request(self, report: Report) -> RouteRequest:
@@ -256,9 +304,7 @@ class LeaderOutbox:
     def _repeat_entries(self, report: Report) -> Report:
         """Prepend entries of the reports in flight to report, which has a checkpoint."""
         replica, byte_count = self._replica, len(report.tensors)
-        has_failures = replica.state.silent.any() or replica.state.failed_links
-        has_lost_report = self._leader_state.downlink.pause_end_s > 0
-        share = MAX_REPEATED_SHARE if has_failures or has_lost_report else REPEATED_SHARE
+        share = MAX_REPEATED_SHARE if self._has_failures else REPEATED_SHARE
         max_byte_count = share * self._forwarder.count_bits(byte_count, byte_count) / 8
         earlier = replica.tail[: -len(report.entries)]
         byte_counts = accumulate(len(entry) for _, entry in reversed(earlier))
@@ -322,6 +368,9 @@ class LeaderOutbox:
                 return
         if routing.routes and self.spending.can_afford(plan_wh + routing.energy_wh):
             depositary = yield from self._reserve_deposit(report, routing, schedule, plan_wh)
+            report = yield from self._replace_heartbeat(
+                report, routing.arrival_s, schedule.deadline_s
+            )
             yield from self._post_report(report, request, routing, depositary)
 
     def _reserve_deposit(
@@ -373,12 +422,28 @@ class LeaderOutbox:
             downlink=leader_state.downlink,
             roles=leader_state.roles,
         )
-        routing = yield from self._forwarder.route_bundle(successor, bundle, replica.state)
+        routing = yield from self._route_leadership_transfer(successor, bundle)
         if not (routing.routes and self.spending.can_afford(routing.energy_wh)):
             return False
         yield from self.send_heartbeat(successor, routing.arrival_s)
         bundle = replace(bundle, energy_wh=leader_state.bundle_energy_wh + routing.energy_wh)
         return self._post_bundle(successor, bundle, routing) < math.inf
+
+    def _route_leadership_transfer(self, successor: int, bundle: Bundle) -> Effects[Routing]:
+        """Nobody trains until bundle arrives, so it takes no long detour around a failure.
+
+        If the direct route does fail, the satellite that has the state by then leads.
+        """
+        forwarder, state = self._forwarder, self._replica.state
+        request = forwarder.build_request(successor, bundle, state)
+        routing = yield from forwarder.route_request(request)
+        if routing.arrival_s <= forwarder.time_s + MAX_LEADERSHIP_TRANSFER_DELAY_S:
+            return routing
+        direct = yield from forwarder.route_request(
+            RouteRequest(forwarder.node, successor, forwarder.time_s, request.bits, request.free_s)
+        )
+        is_late = routing.arrival_s > direct.arrival_s + MAX_LEADERSHIP_TRANSFER_DELAY_S
+        return direct if is_late else routing
 
     def dismiss_standbys(self, epoch: int, kept: tuple[int, ...] = ()) -> Effects[None]:
         leader_state = self._leader_state

@@ -36,10 +36,11 @@ from orbital_rebalancer.protocol.orbit.calls import (
 )
 from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.orbit.grants import GrantSender, GroundOutbox
+from orbital_rebalancer.protocol.orbit.heartbeats import add_heartbeat
 from orbital_rebalancer.protocol.orbit.lease_state import LeaseState
 from orbital_rebalancer.protocol.orbit.report_order import Extension, is_obsolete, list_extensions
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE
+from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE, MIN_HEARTBEAT_INTERVAL_S
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease, Succession
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
@@ -180,8 +181,9 @@ class LeaseManager:
         if isinstance(call, Transmit) and parcel is not None:
             yield from forwarder.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
-            if call.is_accepted and parcel.key in state.probes:
-                state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
+            is_probe = not state.probes.keys().isdisjoint((parcel.bundle, parcel.key))
+            if call.is_accepted and is_probe and not state.is_probed:
+                yield from self._note_probe_departure(call.target)
             yield from forwarder.acknowledge_parcel(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
@@ -203,6 +205,8 @@ class LeaseManager:
         needs_evaluation = bool(bundle.tensors and self._overhead_s)
         if isinstance(bundle, Report) and name in self._list_report_names():
             return  # a retry has repeated it
+        if isinstance(bundle, Report) and bundle.heartbeat is not None:
+            self._handle_bundle(name, bundle.heartbeat, ())
         if isinstance(bundle, ModelRequest) and is_open and state.number == bundle.lease:
             self._note_obstacle((yield from self._grants.answer_request(bundle)))
         elif isinstance(bundle, CheckpointOrder) and is_open:
@@ -229,7 +233,7 @@ class LeaseManager:
                 free_s = bundle.busy_until_s if self._log.stopping.awaits_satellites else 0.0
                 state.due_s = max(self._forwarder.time_s, free_s)
             return
-        needs_renewal = isinstance(bundle, Heartbeat)
+        needs_renewal = isinstance(bundle, Heartbeat) and bundle.needs_renewal
         if is_current and not (state.is_stopping or state.is_returned):
             state.avoided_relays = ()
             if isinstance(bundle, Heartbeat):
@@ -253,7 +257,11 @@ class LeaseManager:
     def _add_waiting_report(
         self, name: str, report: Report, checkpoint_holders: tuple[int, ...]
     ) -> None:
-        state, deadline_s = self._state, self._forwarder.time_s + self._outbox.compute_interval_s()
+        """During a rescue it waits only briefly, since its commit will abandon the rescuer."""
+        state, timeout_s = self._state, self._outbox.compute_interval_s()
+        deadline_s = self._forwarder.time_s + (
+            MIN_HEARTBEAT_INTERVAL_S if state.suspects else timeout_s
+        )
         self._reports[name] = report
         state.waiting = [*state.waiting, (name, checkpoint_holders)][-MAX_WAITING_COUNT:]
         end_s = min(self._training.horizon_s, self._config.downlink_end_s)
@@ -261,32 +269,60 @@ class LeaseManager:
             state.reorder_deadlines_s[name] = deadline_s
 
     def _note_heartbeat(self, heartbeat: Heartbeat, leader: int) -> None:
-        """That of a fork which can no longer be committed says nothing about the lease."""
+        """That of a fork which can no longer be committed says nothing about the lease.
+
+        One that arrives after its own promise does not show that leader still runs.
+        """
+        state, time_s, previous = self._state, self._forwarder.time_s, self._state.heartbeats
         if heartbeat.may_extend(self._log.head_hash):
-            self._note_leader(leader, heartbeat.next_arrival_s + HEARTBEAT_SLACK_S)
+            state.heartbeats = add_heartbeat(previous, heartbeat)
+        if state.heartbeats == previous:
+            return
+        state.expiry_s = compute_expiry_s(self._config.energy, time_s)
+        if state.heartbeats[-1] is not heartbeat:
+            return
+        due_s, supply = heartbeat.next_arrival_s + HEARTBEAT_SLACK_S, state.supply
+        is_granting = supply is not None and supply.is_needed and supply.holder != leader
+        if due_s <= time_s and (state.rescuer is not None or (is_granting and state.suspects)):
+            return
+        if supply is not None:
+            supply.is_needed = False
+        if due_s <= time_s and state.probes and leader == state.leader:
+            state.due_s = max(state.due_s, time_s + self._outbox.compute_interval_s())
+        else:
+            state.suspects = [node for node in state.suspects if node != leader]
+            state.watch_leader(leader, due_s)
 
-    def _note_leader(self, leader: int, due_s: float) -> None:
-        """leader is alive. The ground watches the one that has promised the latest heartbeat."""
-        state = self._state
-        is_overdue = bool(state.probes or state.is_probed or state.rescuer is not None)
-        if state.supply is not None and state.supply.is_needed:
-            state.supply.is_needed, state.due_s = False, due_s
-        if due_s >= state.due_s or is_overdue:
-            state.leader = state.last_leader = leader
-        state.suspects = [node for node in state.suspects if node != leader]
-        state.expiry_s = compute_expiry_s(self._config.energy, self._forwarder.time_s)
-        state.expect_heartbeat(max(state.due_s, due_s))
-
-    def _note_delivery(self, report: Report) -> None:
-        """A committed report counts as a heartbeat, and ends every rescue from the former head."""
-        state, time_s = self._state, self._forwarder.time_s
+    def _note_delivery(self, report: Report, head_hash: bytes) -> None:
+        """The new head_hash abandons the other forks, and so every rescue from the former head."""
+        state, time_s, watched = self._state, self._forwarder.time_s, self._state.heartbeats[-1:]
         if state.probation_end_s and state.supply and state.supply.holder != report.leader:
             state.unanswered = sorted({*state.unanswered, state.supply.holder})
-        if state.probes or state.is_probed or state.suspects or state.rescuer is not None:
-            state.due_s = time_s
-            self._note_leader(report.leader, time_s + self._outbox.compute_interval_s())
-        state.suspects, state.probation_end_s = [], 0.0
+        state.heartbeats = [item for item in state.heartbeats if item.may_extend(head_hash)]
+        leader, due_s = report.leader, time_s + self._outbox.compute_interval_s()
+        if report.heartbeat is not None:
+            state.heartbeats = add_heartbeat(state.heartbeats, report.heartbeat)
+        if state.heartbeats and (newest := state.heartbeats[-1]).leader is not None:
+            leader, due_s = newest.leader, newest.next_arrival_s + HEARTBEAT_SLACK_S
+        if state.heartbeats[-1:] != watched or state.suspects:
+            state.watch_leader(leader, due_s)
+        if due_s <= time_s and leader in state.suspects:
+            # It has failed a probe already. The next rescuer waits only for further reports.
+            state.is_probed, state.due_s = True, time_s + MIN_HEARTBEAT_INTERVAL_S
+        else:
+            state.suspects = []
+        state.probation_end_s = 0.0
         self._grants.cancel_supply()
+
+    def _note_probe_departure(self, relay: int) -> Effects[None]:
+        """The timeout starts again if the probe has reached relay later than planned."""
+        state, time_s = self._state, self._forwarder.time_s
+        arrival_s = time_s
+        if relay != state.leader:
+            arrival_s = yield from self._forwarder.predict_arrival_s(relay, state.leader, time_s)
+        timeout_s = yield from self._outbox.compute_reply_timeout_s(arrival_s)
+        state.is_probed = True
+        state.due_s = max(state.due_s, time_s + timeout_s) if timeout_s < math.inf else state.due_s
 
     def _must_stop(self) -> bool:
         return self._log.stopping.has_result and not self._state.is_stopping
@@ -301,14 +337,13 @@ class LeaseManager:
         """Return from when the first of extensions is to be committed.
 
         Its commit would discard the checkpoints that it has overtaken, and the target needs
-        TARGET_STREAK versions. So it waits for them, unless extensions could reach the target,
-        or a rescuer would start from an older head meanwhile.
+        TARGET_STREAK versions. So it waits for them, unless extensions could reach the target.
         """
         if not extensions:
             return math.inf
         checkpoint_count = sum(bool(item.report.tensors) for item in extensions)
         may_reach = self._log.stopping.count_target_streak() + checkpoint_count >= TARGET_STREAK
-        if may_reach or self._state.suspects or not extensions[0].has_overtaken:
+        if may_reach or not extensions[0].has_overtaken:
             return 0.0
         deadline_s = min(self._state.reorder_deadlines_s.get(item.name, 0.0) for item in extensions)
         return max(deadline_s, self.min_end_s) if deadline_s else 0.0
@@ -363,7 +398,7 @@ class LeaseManager:
                     (name, checkpoint_holder, model.version)
                     for checkpoint_holder in checkpoint_holders
                 ]
-            self._note_delivery(report)
+            self._note_delivery(report, head_hash)
             if report.is_final:
                 self._accept_return(report)
                 state.avoided_relays = (report.leader,) if suspects.any() else ()
@@ -479,10 +514,6 @@ class LeaseManager:
         return True
 
     def _choose_rescuer(self) -> Effects[bool]:
-        """The probation gives the silent leader further chances to be heard.
-
-        It is no longer than that leader may have led beyond the head.
-        """
         state, time_s = self._state, self._forwarder.time_s
         if time_s >= state.expiry_s:
             return False
@@ -493,14 +524,24 @@ class LeaseManager:
             return True
         if schedule.successor is None:
             return False
-        if not state.probation_end_s:
-            probation_s = PROBATION_TIMEOUT_COUNT * (
-                yield from self._outbox.compute_reply_timeout_s(time_s)
-            )
-            state.probation_end_s = time_s + min(probation_s, time_s - self._log.committed.time_s)
+        probation_s = yield from self._compute_probation_s()
+        state.probation_end_s = max(state.probation_end_s, time_s + probation_s)
         state.expect_heartbeat(schedule.deadline_s)
         state.rescuer = yield from self._grants.prefer_checkpoint_holder(schedule.successor)
         return True
+
+    def _compute_probation_s(self) -> Effects[float]:
+        """Return for how long the silent leader may still be heard before a rescuer reports.
+
+        The rescuer needs no longer to catch up with what that leader had led when it fell silent.
+        """
+        time_s, log, heartbeats = self._forwarder.time_s, self._log, self._state.heartbeats
+        heard_s = heartbeats[-1].time_s if heartbeats else 0.0
+        start_s = max(log.committed.time_s, log.rescue_s if log.rescue_s < heard_s else 0.0)
+        lead_s = max(heard_s - start_s, 0.0)
+        lead_s += PROBATION_TIMEOUT_COUNT * self._outbox.compute_interval_s()
+        timeout_s = yield from self._outbox.compute_reply_timeout_s(time_s)
+        return min(PROBATION_TIMEOUT_COUNT * timeout_s, lead_s, time_s - log.committed.time_s)
 
     def _end_lease(self) -> Effects[None]:
         state, reason = self._state, SILENCE_REASON
@@ -555,4 +596,5 @@ class LeaseManager:
         if timeout_s == math.inf:
             state.is_probed = True
             return
-        state.probes[state.bundle_queue.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s
+        state.probes[state.bundle_queue.outbox[-1].bundle] = timeout_s
+        state.due_s = time_s + timeout_s

@@ -6,6 +6,7 @@ import msgspec
 
 from orbital_rebalancer.protocol.leading.stopping import Stop
 from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleQueue
+from orbital_rebalancer.protocol.orbit.bundles import Heartbeat
 
 
 class Supply(msgspec.Struct, kw_only=True):
@@ -39,8 +40,11 @@ class LeaseState(msgspec.Struct):
     due_s: float = math.inf
     """When the next heartbeat, or the answer to a probe, is overdue."""
     probes: dict[str, float] = {}
-    """By parcel, how long the answer to each unanswered probe may take once it has left."""
+    """By bundle, the planned timeout of each unanswered probe. Before format 9, by parcel."""
     is_probed: bool = False
+    """Whether one of probes has left."""
+    heartbeats: list[Heartbeat] = []
+    """See add_heartbeat."""
     is_stopping: bool = False
     is_returned: bool = False
     stop: Stop | None = None
@@ -76,7 +80,7 @@ class LeaseState(msgspec.Struct):
     """The planner's choice. It gets its Grant at due_s, when the search is complete."""
     rescue_count: int = 0
     probation_end_s: float = 0.0
-    """See Grant. All rescuers of one committed head share it."""
+    """Of the last Grant, while the committed head is that of a rescuer."""
     expiry_s: float = 0.0
     """From then on, a silent leader has given the lease up."""
 
@@ -84,3 +88,7 @@ class LeaseState(msgspec.Struct):
         """A sign of life ends the probing, and any rescue whose Grant has not been sent."""
         self.due_s, self.probes, self.is_probed, self.rescuer = due_s, {}, False, None
         self.probe_deadline_s = math.inf
+
+    def watch_leader(self, leader: int, due_s: float) -> None:
+        self.leader = self.last_leader = leader
+        self.expect_heartbeat(due_s)

@@ -125,6 +125,7 @@ class OrbitLeader:
                 # The other forks are abandoned now, and never send the plans that it waits for.
                 account = yield from self._member.read_account(self._time_s)
                 leader_state.conceded_epoch, leader_state.due_s = account.epoch, self._time_s
+            leader_state.downlink.was_probed |= renewal.needs_reply
             if renewal.needs_reply and leader_state.lease_return:
                 yield from outbox.answer_final_probe(leader_state.lease_return)
             elif renewal.needs_reply:
@@ -288,6 +289,8 @@ class OrbitLeader:
             if intended.get(succession.cause) != self._satellite:
                 self._leader_state.follows_outage = True
                 self._leader_state.follows_rescue |= cause == "rescue"
+                if cause == "handover" and state.successor not in (None, len(state.silent)):
+                    self._leader_state.predecessors = (state.successor,)  # it was unreachable
                 self._leader_state.roles.begin_succession(self._replica.head_hash)
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
