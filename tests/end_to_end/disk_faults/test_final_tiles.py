@@ -2,10 +2,21 @@
 
 import csv
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
-from support.launchers import HOST_COUNT, get_outcome, list_events, read_epochs, write_faults
+from support.commands import run_json_command
+from support.launchers import (
+    HOST_COUNT,
+    SCENARIO,
+    build_hook_environment,
+    build_options,
+    get_outcome,
+    list_events,
+    read_epochs,
+    write_faults,
+)
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.jobs.outputs import read_json
@@ -109,3 +120,27 @@ def test_last_fault_is_applied_on_another_host(start_host, reference, tmp_path):
     assert (summary["fault_count"], summary["unverified_tile_count"]) == (1, 0)
     result = check_run(launchers[0].directory)
     assert (result.violations, result.unverified_count) == ([], 0)
+
+
+def test_check_accepts_a_counted_corrupt_tile_of_a_killed_and_finished_run(
+    start_launcher, tmp_path
+):
+    def invert_byte(index):
+        data = bytearray((path := directory / "satellites/1/segment-0.tiles").read_bytes())
+        data[index] ^= 0xFF
+        path.chmod(0o644)
+        path.write_bytes(data)
+
+    directory, environment = tmp_path / "run", build_hook_environment(tmp_path)
+    options = build_options({"planner.policy": "none", "data.tiles_per_satellite": 200})
+    arguments = "run", SCENARIO, *options, "--engine", "processes", "--output", directory
+    launcher = start_launcher(directory, *arguments, is_gated=True, environment=environment)
+    launcher.wait_for_middle_epoch()
+    launcher.stop(signal.SIGKILL)
+    invert_byte(0)
+    summary = run_json_command("resume", directory, "--finish", exit_status=3)
+    assert summary["missing_tile_counts"] == {"sat1": 1}
+    result = check_run(directory)
+    assert (result.verdict, result.violations) == ("incomplete", [])
+    invert_byte(-1)  # The inventory does not explain later damage.
+    assert {item.code for item in check_run(directory).violations} == {"final-store-incomplete"}

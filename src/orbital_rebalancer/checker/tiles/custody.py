@@ -151,8 +151,11 @@ class Custody:
         missing_count = count_tiles(absent) + count_tiles(lost.find_present(owned))
         self._findings.counts["verified_tile_count"] += count_tiles(owned) - missing_count
         self._findings.counts["missing_tile_count"] += missing_count
-        if inventory and self._shows_damage(inventory) and not self._follows_gap:
-            absent = TileSet(inventory.ranges).find_present(absent)
+        if inventory and self._shows_damage(inventory):
+            found = TileSet(inventory.ranges)
+            if self._follows_gap:  # As in a recovery, a missing sync leaves the same evidence.
+                self._report_final_loss("store", found.find_absent(absent), may_be_damaged=True)
+            absent = found.find_present(absent)
         self._report_final_loss("store", absent, may_be_damaged=False)
 
     def check_final_journal(self, unindexed: Ranges, inventory: Recovered | None) -> None:
