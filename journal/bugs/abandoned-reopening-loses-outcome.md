@@ -17,7 +17,7 @@ make it no longer mark a finished run.
   summary. After the stall timeout it exits 4 if the summary counts missing tiles, and 3 otherwise.
 - `--finish` repeats the revoked Finish if no epoch has begun since and the limits are the same. For the outcome `horizon`, only the horizon must be the same.
 
-**Not changed.** An extension, or a restoration after the target, still removes the summary before the other hosts join. A job that is finished early
+**Not changed.** An extension, or a restoration after the target, removed the summary before the other hosts joined until [a later fix](reopening-ignores-repeated-launch.md). A job that is finished early
 under a later horizon is `stopped`, because the log and the results then state a horizon that it has not reached.
 
 **Cost.** One or two requests to etcd for each poll of a waiting host, and one read of the log's last entries for `--finish`. The format is unchanged.

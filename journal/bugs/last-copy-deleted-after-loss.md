@@ -34,6 +34,21 @@ deletion, and destroys the disk just before it. Only a sender that never deletes
 against P1's limit on copies, and would free none of `data.storage_bytes`. The same failure just after `t` loses the tile in any
 design with one copy, as it does every tile that never moved. `ground.archive` is the second copy.
 
+## A second attempt: keep the released copy
+In the job of the expected failure, the receiver's disk was replaced at different steps after the handoff. A bisection put the first loss into the epoch whose report releases the copy,
+and no sampled earlier step lost a tile. That report leaves at 25.85 s, and the plan that deletes the copy starts at 26.20 s.
+
+The satellites were then patched to ignore every release. With captures and the policy `full`:
+
+| | Delete on release | Keep the copy |
+|---|---|---|
+| The three tiles of the expected failure | Lost | Kept |
+| Ample storage: moved tiles, skipped captures | 207, 0 | 207, 0 |
+| Storage for 30 tiles: moved tiles, skipped captures | 139, 87 | 57, 117 |
+
+With full stores, that loses 30 images in every run, to protect against one fault in a short interval. Deleting a copy only once its storage is needed would avoid this price, but
+has the same race at each such deletion, by the argument above. It would also store every moved tile twice on the real disks. It was not built.
+
 ## Cost
 Without an archive, a moved range adds up to three rows to plans, and the new owner reads it twice instead of once. After 20
 epochs of `full` on 9 satellites, the mission time rose from 190.195765 to 190.195825 s with the ground as leader, and from

@@ -4,6 +4,7 @@ from support.launcher_fixtures import (  # noqa: F401
     host_addresses,
     orbit_reference,
     reference,
+    reopen_alone,
     resume_host,
     start_host,
     start_launcher,

@@ -99,6 +99,20 @@ def resume_host(start_launcher):
 
 
 @pytest.fixture
+def reopen_alone(start_launcher, tmp_path):
+    """Like resume_host on host 0, if the other hosts answer its query and then fail."""
+    (hook_directory := tmp_path / "reopening-hook").mkdir()
+    (hook_directory / "sitecustomize.py").write_text(
+        "from orbital_rebalancer.runs import reopening\n"
+        "reopening.has_waiting_majority = lambda *arguments: True\n"
+    )
+    environment = {"ORBITAL_REBALANCER_SECRET": SECRET, "PYTHONPATH": str(hook_directory)}
+    return lambda directory, *options: start_launcher(
+        directory, "resume", directory, *options, environment=environment
+    )
+
+
+@pytest.fixture
 def etcd_access(etcd_settings, tmp_path):
     """The endpoints and credentials."""
     endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])

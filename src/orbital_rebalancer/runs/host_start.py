@@ -48,11 +48,17 @@ from orbital_rebalancer.runs.host_directory import (
 from orbital_rebalancer.runs.leader_files import require_leader_files
 from orbital_rebalancer.runs.mirror_repair import repair_mirror
 from orbital_rebalancer.runs.older_charge import append_older_charge
-from orbital_rebalancer.runs.reopening import answer_presence_query, has_waiting_majority
+from orbital_rebalancer.runs.reopening import (
+    answer_presence_query,
+    create_query_id,
+    has_waiting_majority,
+    withdraw_presence_query,
+)
 from orbital_rebalancer.runs.start_reader import StartReader, compute_launch_id
 from orbital_rebalancer.runs.stopped_log import (
     POLL_INTERVAL_S,
     REOPENING_TIMEOUT_FACTOR,
+    SNAPSHOT_TIMEOUT_S,
     StoppedLog,
 )
 from orbital_rebalancer.runs.stopping_limits import publish_gauges, verify_limits, withdraw_gauges
@@ -66,7 +72,7 @@ if TYPE_CHECKING:
 RUN_ID_BYTES = 16
 NO_MAJORITY = Refuse(
     "stalled",
-    "the finished run lacks files, and no majority of the hosts ran `resume` within "
+    "the finished run cannot be reopened, because no majority of the hosts ran `resume` within "
     "cluster.stall_timeout_s. Its results are unchanged. Run `resume` on every host.",
 )
 
@@ -109,6 +115,9 @@ class HostStart:
         self._expired_wait: Wait | None = None
         self._has_published_gauges = False
         self._presence_query_id = ""
+        """Set while this host waits for a majority."""
+        self._verified_change: tuple[Reopen | SetLimits, int] | None = None
+        """The last step whose limits were feasible, and the length of the log then."""
         self._has_intact_mirror = False
         """Whether the mirror, if any, has been verified since this host's processes last ran."""
         self._has_only_caught_up = False
@@ -215,9 +224,11 @@ class HostStart:
         if self._wait_key is None:
             require_writable_stores(self._directory.satellites)
             log.verify_log(self._identity.job_id)
-        if step.limits is not None and not self._verify_limits(step.limits):
-            return
-        if isinstance(step, Reopen) and not (step.polls_satellites or self._poll_majority()):
+        if step.limits is not None and self._verified_change != (step, head.length):
+            if not self._verify_limits(step.limits):
+                return
+            self._verified_change = step, head.length
+        if isinstance(step, Reopen) and not self._poll_majority(step):
             return
         # The hosts of an open job all change its limits at once, and have no summary to lose.
         if log.host_count == 1 or (isinstance(step, Reopen) and self._position.is_published):
@@ -235,16 +246,19 @@ class HostStart:
         )
         if log.append_record(record, head.length):
             self._command, self._has_only_caught_up = Command(), False
+        self._presence_query_id = ""
 
-    def _poll_majority(self) -> bool:
+    def _poll_majority(self, step: Reopen) -> bool:
         """Return False while too few hosts wait to elect a leader that replaces the summary."""
         host_count = self._log.host_count
         if host_count == 1 or not self._position.is_published:
             return True
-        query_id = self._presence_query_id = self._presence_query_id or secrets.token_hex(8)
+        query_id = self._presence_query_id or create_query_id(self._state.head.length)
+        self._presence_query_id = query_id
         if self._log.use_log(lambda log: has_waiting_majority(log, query_id, host_count)):
             return True
-        fallback = Exit() if self._position.lacks_tiles else NO_MAJORITY
+        is_repair = step.limits is None and self._state.head.outcome != "stopped"
+        fallback = Exit() if is_repair and self._position.lacks_tiles else NO_MAJORITY
         self.wait_for_change(Wait(f"{host_count} hosts to run `resume`", fallback))
         return False
 
@@ -416,6 +430,9 @@ class HostStart:
 
     def close(self) -> None:
         self._wait_stage.close()
+        if self._presence_query_id:  # Otherwise a repeated `launch` would wait for this host.
+            with contextlib.suppress(InputError, InfeasibleError):
+                self._log.use_log(withdraw_presence_query, SNAPSHOT_TIMEOUT_S)
 
     def _get_logged_limits(self, limits: tuple[StoppingLimits, ...]) -> StoppingLimits:
         return limits[-1] if limits else self._position.stored_limits

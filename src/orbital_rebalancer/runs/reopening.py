@@ -1,5 +1,6 @@
 """Protects the result of a finished job from a reopening that cannot proceed."""
 
+import secrets
 from typing import TYPE_CHECKING
 
 from orbital_rebalancer.records.facts import Fact
@@ -13,7 +14,7 @@ if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 _QUERY = "reopening/query"
-"""The id of host 0's last query for waiting hosts."""
+"""The id of host 0's query for waiting hosts. It starts with the log's length and a colon."""
 _ANSWERS = "reopening/answers/"
 """By QUERY_ID/HOST_INDEX, the hosts that would join the reopened job."""
 
@@ -24,6 +25,20 @@ def answer_presence_query(log: "EtcdLog", host_index: int) -> None:
         key = f"{_ANSWERS}{query_id.decode()}/{host_index}"
         if log.read_metadata(key) is None:
             log.write_stored_metadata(key, b"1")
+
+
+def create_query_id(entry_count: int) -> str:
+    """Return the id of a query that lapses once the log has more than entry_count entries."""
+    return f"{entry_count}:{secrets.token_hex(8)}"
+
+
+def has_presence_query(log: "EtcdLog", entry_count: int) -> bool:
+    """Return whether host 0 waits for a majority to reopen the log of entry_count entries."""
+    return (log.read_metadata(_QUERY) or b"").startswith(b"%d:" % entry_count)
+
+
+def withdraw_presence_query(log: "EtcdLog") -> None:
+    log.write_metadata(_QUERY, None)
 
 
 def has_waiting_majority(log: "EtcdLog", query_id: str, host_count: int) -> bool:

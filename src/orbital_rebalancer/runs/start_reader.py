@@ -25,6 +25,7 @@ from orbital_rebalancer.results.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.results.log_summary import summarize_log
 from orbital_rebalancer.runs.ground_files import has_outdated_ground_inventory
 from orbital_rebalancer.runs.leader_files import answer_file_query
+from orbital_rebalancer.runs.reopening import has_presence_query
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runtime.hosts.election import is_reopening
 from orbital_rebalancer.runtime.hosts.enrollment import grant_enrollments, request_enrollment
@@ -183,6 +184,8 @@ class StartReader:
             state = replace(state, has_leader=not is_reopening(log))
         if position.host_count == 1 or state.run_id != position.run_id:
             return state
+        if head.outcome and position.host_index:
+            state = replace(state, awaits_majority=has_presence_query(log, head.length))
         deployment = Deployment(**msgspec.structs.asdict(identity.options))
         if identity.enrollment_id is None:
             grant_enrollments(log, deployment)

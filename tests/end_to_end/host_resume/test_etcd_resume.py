@@ -262,7 +262,10 @@ def test_original_without_its_history_tail_and_stores_keeps_every_commit(transfe
     assert run_json_command("status", original.rename(f"{original}-moved")) == expected_status
 
 
-def test_resume_without_a_majority_keeps_the_summary(start_host, resume_host):
+@pytest.mark.parametrize(
+    "options", [[], ["--set=training.horizon_s=200"]], ids=["repair", "extension"]
+)
+def test_resume_without_a_majority_keeps_the_summary(start_host, resume_host, options):
     settings = SETTINGS | {"training.horizon_s": 150}
     launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
     for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
@@ -273,12 +276,34 @@ def test_resume_without_a_majority_keeps_the_summary(start_host, resume_host):
         (path,) = directory.glob(pattern)
         path.unlink()
     timeouts = "cluster.stall_timeout_s=5", "cluster.failure_timeout_s=2"
-    leader = resume_host(directory, "--set", timeouts[0], "--set", timeouts[1])
+    leader = resume_host(directory, "--set", timeouts[0], "--set", timeouts[1], *options)
     leader.wait(exit_status=3)
     assert (directory / "summary.json").read_bytes() == expected
     assert "no majority of the hosts" in leader.read_stderr()
+    start_host(1, settings).wait()  # It does not wait for the host 0 that has given up.
     resumed = [resume_host(launcher.directory) for launcher in launchers]
     for launcher, exit_status in zip(resumed, (3, 0, 0), strict=True):
         launcher.wait(exit_status)
     assert path.exists()
     assert orbital.open_run(directory).summary["outcome"] == "horizon"
+
+
+@pytest.mark.parametrize("is_extension", [False, True], ids=["lost_model", "extension"])
+def test_hosts_that_repeat_launch_join_a_reopening(start_host, resume_host, is_extension):
+    settings = SETTINGS | {"training.horizon_s": 150}
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    directory = launchers[0].directory
+    expected = (directory / "summary.json").read_bytes()
+    for pattern in "tensors/00001-model-*", "models/*0001.safetensors":
+        (path,) = directory.glob(pattern)
+        path.unlink()
+    leader = resume_host(directory, *["--set=training.horizon_s=200"] * is_extension)
+    wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
+    assert (directory / "summary.json").read_bytes() == expected
+    others = [start_host(index, settings) for index in range(1, HOST_COUNT)]
+    leader.wait(exit_status=3)
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
+    assert path.exists()
+    assert (orbital.open_run(directory).summary["mission_time_s"] > 150) == is_extension

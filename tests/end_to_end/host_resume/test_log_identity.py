@@ -451,11 +451,11 @@ def test_resume_fetches_the_models_that_exceeded_the_result_upload(
 
 
 def test_finished_backup_of_host_zero_ends_a_reopened_job_with_a_new_summary(
-    start_host, resume_host, tmp_path
+    start_host, resume_host, reopen_alone, tmp_path
 ):
     wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
     backup = shutil.copytree(directory := launchers[0].directory, tmp_path / "backup")
-    reopening = resume_host(directory, "--set=training.horizon_s=200")
+    reopening = reopen_alone(directory, "--set=training.horizon_s=200")
     wait_for_stage(reopening, "Waiting for 3 hosts")
     reopening.stop(signal.SIGINT)
     shutil.rmtree(directory)
@@ -610,11 +610,11 @@ def test_majority_that_returns_after_a_finish_touches_no_later_job_of_its_name(
 
 
 def test_majority_that_returns_after_an_extension_uses_the_new_limits(
-    start_host, resume_host, tmp_path
+    start_host, resume_host, reopen_alone, tmp_path
 ):
     with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
         options = "--set=training.energy_budget_wh=1e6", "--set=cluster.stall_timeout_s=2"
-        resume_host(launchers[0].directory, *options).wait(exit_status=3)
+        reopen_alone(launchers[0].directory, *options).wait(exit_status=3)
         for launcher in launchers[1:]:  # Either host can acquire the next term.
             launcher.release()
     wait_for_exits(launchers[1:], 0, 0)
@@ -668,10 +668,10 @@ def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
     assert summary["missing_tile_counts"] == {}
 
 
-def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, resume_host):
+def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, reopen_alone):
     wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
     options = "--set=training.horizon_s=200", "--set=cluster.stall_timeout_s=2"
-    resume_host(launchers[0].directory, *options).wait(exit_status=3)
+    reopen_alone(launchers[0].directory, *options).wait(exit_status=3)
     assert orbital.check(launchers[0].directory).violations == []
 
 

@@ -73,16 +73,18 @@ def test_restored_host_zero_approves_no_later_horizon(start_host, resume_host):
     assert "without the battery gauge of sat0" in refused.read_stderr()
 
 
-def test_finish_after_an_interrupted_reopening_keeps_the_inventories(start_host, resume_host):
+def test_finish_after_an_interrupted_reopening_keeps_the_inventories(
+    start_host, resume_host, reopen_alone
+):
     directory = run_short_job(start_host)[0]
-    interrupt_waiting_host(resume_host(directory, EXTENSION))
+    interrupt_waiting_host(reopen_alone(directory, EXTENSION))
     resume_host(directory, "--finish").wait(exit_status=3)
     assert run_json_command("check", directory)["verdict"] == "passed"
 
 
-def test_plain_resume_continues_an_interrupted_extension(start_host, resume_host):
+def test_plain_resume_continues_an_interrupted_extension(start_host, resume_host, reopen_alone):
     paths = run_short_job(start_host)
-    interrupt_waiting_host(resume_host(paths[0], EXTENSION))
+    interrupt_waiting_host(reopen_alone(paths[0], EXTENSION))
     wait_for_exits(list(map(resume_host, paths)), 3, 0, 0)
     assert 150 < read_summary(paths[0])["mission_time_s"] <= 250
 

@@ -360,6 +360,12 @@ OTHER_HOST_ROWS = {
         LAUNCH,
         Wait(reasons.HOST_ZERO, Exit()),
     ),
+    "launch waits for a host 0 that awaits a majority": (
+        FINISHED_ONE,
+        replace(FINISHED, awaits_majority=True),
+        LAUNCH,
+        Wait(reasons.HOST_ZERO, Exit()),
+    ),
     "extension waits for host 0": (FINISHED_ONE, DELETED, EXTEND, WAIT_FOR_REOPENING),
     "extension on a new etcd": (FINISHED_ONE, ABSENT, EXTEND, WAIT_FOR_REOPENING),
     "extension after the target exits": (

@@ -283,7 +283,7 @@ def _decide_without_open_job(position: Position, log: LogState, command: Command
         return Wait(HOST_ZERO, NOT_REOPENED)
     if log.storage == "unreachable" and is_resumed:
         return UNREACHABLE
-    if log.restored_entry_count or (is_resumed and log.storage == "stored"):
+    if log.restored_entry_count or log.awaits_majority or (is_resumed and log.storage == "stored"):
         return Wait(HOST_ZERO, Exit())
     # Only host 0 knows whether it lacks tiles or models.
     return Wait(HOST_ZERO, Exit(), is_brief=True) if is_resumed else Exit()

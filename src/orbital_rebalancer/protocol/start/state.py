@@ -60,6 +60,8 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True):
     """
     has_leader: bool = False
     """Whether a leader has appended to the log since the command started."""
+    awaits_majority: bool = False
+    """Whether host 0 waits for the other hosts before it reopens the finished job."""
     restored_entry_count: int = 0
     """Of a deleted log. It grows while host 0 copies its mirror back."""
     is_archive_current: bool = True
