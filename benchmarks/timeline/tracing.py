@@ -32,6 +32,7 @@ SERIAL_FUNCTIONS = [
     "runtime.processes.coordinator_process:CoordinatorProcess._join_background",
     "protocol.ground.ground_log:GroundLog._append_entry",
     f"{TIME_SERVICE}._run_hop",
+    f"{TIME_SERVICE}._run_batch",
     f"{TIME_SERVICE}._call_node",
     f"{TIME_SERVICE}._serve_request",
     "protocol.leading.model_server:ModelServer.take_step",

@@ -8,6 +8,7 @@ from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import CallMessage, Message, StepHint, Tag
 from orbital_rebalancer.protocol.orbit import calls
+from orbital_rebalancer.protocol.orbit.prepared_hops import HopPreparation
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.records.codec import encode
@@ -31,13 +32,14 @@ class RoleExecutor:
         self._role: OrbitRole | None = None
         self._saved_parts: dict[str, bytes] = {}
         """Those last loaded or saved. A call is undone to them, even if the disk has changed."""
-        self._handler: effects.Effects[calls.Status] | None = None
+        self._handler: effects.Effects[calls.Status | calls.PreparedHops] | None = None
+        self._preparation: HopPreparation | None = None
         self._call = CallMessage(Tag(0, 0, 0), 0, 0.0, 0, b"")
         self._reports: deque[Message] = deque()
         self._awaits_report = False
 
     def load_role(self, parts: dict[str, bytes]) -> None:
-        self._saved_parts = parts
+        self._saved_parts, self._preparation = parts, None
         self._role = OrbitRole(self._config, self._machine, dict(parts))
 
     def handle_call(self, message: CallMessage) -> None:
@@ -48,18 +50,42 @@ class RoleExecutor:
         if isinstance(call, calls.Answer):
             self._resume_handler(call)
             return
+        if isinstance(call, calls.CommitHops):
+            self._commit_hops(call)
+            return
         if self._role is None:
             self.load_role(self._store.load_parts())
-        elif self._handler is not None:  # an unfinished call is undone
+        elif self._handler or self._preparation:  # an unfinished call or batch is undone
             self.load_role(self._saved_parts)
         assert self._role is not None
         self._reports.clear()
         self._machine.earlier_deadline_s = message.earlier_deadline_s
-        self._handler = self._role.handle_call(call, message.tag.term, message.slot, message.time_s)
+        if isinstance(call, calls.ReadParcels):
+            self._handler = None
+            self._send_reply(self._role.read_parcels(call.keys))
+            return
+        if isinstance(call, calls.PrepareHops):
+            self._preparation = HopPreparation(self._role, self._machine)
+            self._handler = self._preparation.prepare_hops(call)
+        else:
+            term, slot = message.tag.term, message.slot
+            self._handler = self._role.handle_call(call, term, slot, message.time_s)
         self._resume_handler(None)
 
+    def _commit_hops(self, call: calls.CommitHops) -> None:
+        """A process that has restarted since PrepareHops has nothing to commit."""
+        if (preparation := self._preparation) is None:
+            self._send_reply(calls.Status(is_durable=False))
+            return
+        self._handler = preparation.commit_hops(call)
+        self._resume_handler(None)
+        if preparation.is_role_saved:
+            self._preparation = None
+        elif call.saves_parts:
+            self.load_role(self._saved_parts)
+
     def prepare_step(self, hint: StepHint) -> None:
-        if self._role is not None and self._handler is None:
+        if self._role is not None and not (self._handler or self._preparation):
             self._role.prepare_step(hint)
 
     def add_report(self, message: Message) -> None:
@@ -75,16 +101,17 @@ class RoleExecutor:
         return self._reports.popleft() if self._reports else effects.DeadlinePassed(True)
 
     def _resume_handler(self, result: Any) -> None:
-        self._awaits_report, status = False, calls.Status(is_durable=False)
+        reply: calls.Status | calls.PreparedHops
+        self._awaits_report, reply = False, calls.Status(is_durable=False)
         while self._handler is not None:
             try:
                 effect, result = self._handler.send(result), None
             except StopIteration as stop:
-                self._handler, status = None, stop.value
+                self._handler, reply = None, stop.value
                 break
             match effect:
                 case calls.AskService():
-                    self._send_payload(self._ground, self._machine.satellite, effect.request)
+                    self._send_reply(effect.request)
                     return
                 case calls.SendArrival():
                     self._send_payload(effect.target, effect.target, effect.arrival)
@@ -103,9 +130,12 @@ class RoleExecutor:
                     result = self._pop_report()
                 case _:
                     result = self._execute_effect(effect)
-        if not status.is_durable and self._role is not None:
+        if isinstance(reply, calls.Status) and not reply.is_durable and self._role is not None:
             self.load_role(self._saved_parts)
-        self._send_payload(self._ground, self._machine.satellite, status)
+        self._send_reply(reply)
+
+    def _send_reply(self, reply: calls.Reply) -> None:
+        self._send_payload(self._ground, self._machine.satellite, reply)
 
     def _send_payload(self, target: int, source: int, payload: object) -> None:
         """source is the node whose reply to the present call the time service awaits."""

@@ -87,8 +87,22 @@ ChargedLoad = tuple[int, float, float, float]
 """(satellite, start_s, end_s, power_w)"""
 
 
+class BatchedHop(msgspec.Struct, frozen=True, array_like=True):
+    """The parcel key crosses from the satellite source to the satellite target, by time_s."""
+
+    key: str
+    source: int
+    target: int
+    contact: int
+    time_s: float
+    segments: list[tuple[float, float]]
+    """(start_s, end_s) of each uninterrupted part of the transmission."""
+    step_loads: tuple[ChargedLoad, ...] = ()
+    """Of the steps that target, a standby, then repeats. Charge.loads has them too."""
+
+
 class Charge(Fact, frozen=True, kw_only=True, tag="charge"):
-    """What satellites are about to debit at time_s for a parcel's hop or a standby's step.
+    """What satellites are about to debit from time_s on, for parcels' hops or a standby's step.
 
     It replaces any earlier Charge with the same key, which refunds a load that was refused.
     """
@@ -96,6 +110,13 @@ class Charge(Fact, frozen=True, kw_only=True, tag="charge"):
     key: str
     time_s: float
     loads: tuple[ChargedLoad, ...]
+    hops: tuple[BatchedHop, ...] = ()
+    """Of a batch, in the order of their times. `resume` completes a batch that ends the log."""
+
+    def map_debit_times_s(self) -> dict[int, float]:
+        """Return by satellite the time of its last debit of loads."""
+        times_s = {load[0]: self.time_s for load in self.loads}
+        return times_s | {end: hop.time_s for hop in self.hops for end in (hop.source, hop.target)}
 
 
 class StoppingLimits(msgspec.Struct, frozen=True):

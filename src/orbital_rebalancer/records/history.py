@@ -119,7 +119,7 @@ class LoadDebited(SatelliteEvent, frozen=True):
     key: str
     """For a parcel, "send BUNDLE.INDEX at TIME_S" or "receive BUNDLE.INDEX at TIME_S".
 
-    "step EPOCH" for a standby's step.
+    "step EPOCH at TIME_S" for a standby's step.
     """
     loads: list[tuple[float, float, float]]
     """(start_s, end_s, power_w)"""

@@ -46,8 +46,8 @@ class DebitBounds(LogFold):
             self._charges[record.key], self._latest_s = record, max(self._latest_s, record.time_s)
         for key in [key for key, item in self._charges.items() if item.time_s < self._latest_s]:
             charge = self._charges.pop(key)
-            for satellite, *_ in charge.loads:
-                self._times_s[satellite] = max(self._times_s[satellite], charge.time_s)
+            for satellite, time_s in charge.map_debit_times_s().items():
+                self._times_s[satellite] = max(self._times_s[satellite], time_s)
 
     def may_have_stale_gauge(self, directory: RunDirectory) -> bool:
         slots = read_stored_gauges(directory.root) if len(self._times_s) else {}
@@ -80,7 +80,7 @@ def _replay_debits(payloads: Iterable[bytes], gauges_s: dict[int, float]) -> _Lo
     # A Charge precedes its debits, so the job may have stopped between the last ones and theirs.
     for charge in sorted(charges.values(), key=lambda charge: charge.time_s):
         if charge.time_s < latest_s:
-            debits.charge_times_s.update((load[0], charge.time_s) for load in charge.loads)
+            debits.charge_times_s.update(charge.map_debit_times_s())
     return debits
 
 

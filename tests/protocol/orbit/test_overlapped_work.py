@@ -6,17 +6,12 @@ from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_mesh_job,
-    get_violation_codes,
-    list_records,
     wrap_function,
 )
 
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leading import model_server
-from orbital_rebalancer.protocol.orbit.time_service import TimeService
-from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
-from orbital_rebalancer.records.facts import Charge
 from orbital_rebalancer.records.history import Stepped
 from orbital_rebalancer.records.tensor_files import decode_tensors, encode_tensors
 
@@ -35,10 +30,8 @@ def planner(job):
 
 @pytest.fixture(scope="module")
 def serial(job, planner):
-    """A run without early charges or hints."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(TimeService, "_charge_next_hop", lambda service: iter(()))
-        return finish_job(build_cluster(job, planner=planner))
+    """A run without hints."""
+    return finish_job(build_cluster(job, planner=planner))
 
 
 def finish_job(cluster):
@@ -53,57 +46,6 @@ def list_payloads(cluster):
 
 def list_steps(cluster):
     return [event for event in cluster.events if isinstance(event, Stepped)]
-
-
-def track_early_charges(monkeypatch):
-    """Return the list of the entry counts at which a Charge has preceded an acknowledgement."""
-
-    @wrap_function(monkeypatch, TimeService, "_charge_next_hop")
-    def charge_next_hop(original, service):
-        entry_count = service._log.entry_count
-        yield from original(service)
-        if service._log.entry_count > entry_count:
-            entry_counts.append(entry_count)
-
-    entry_counts = []
-    return entry_counts
-
-
-def test_early_charges_leave_the_log_unchanged(job, planner, serial, monkeypatch):
-    early_charges = track_early_charges(monkeypatch)
-    cluster = finish_job(build_cluster(job, planner=planner))
-    assert list_payloads(cluster) == list_payloads(serial)
-    assert early_charges
-
-
-def test_stop_between_an_early_charge_and_the_acknowledgement_changes_nothing(
-    job, planner, serial, monkeypatch
-):
-    early_charges, stop_count = track_early_charges(monkeypatch), 0
-    cluster = build_cluster(job, planner=planner)
-    while cluster.run_step():
-        if len(early_charges) > stop_count:
-            stop_count += 1
-            cluster.restart_job()
-    assert stop_count > 3
-    assert list_payloads(cluster) == list_payloads(serial)
-    assert get_violation_codes(cluster) == set()
-
-
-def test_early_charge_of_a_refused_hop_is_refunded(job, planner, monkeypatch):
-    @wrap_function(monkeypatch, SatelliteMachine, "debit_loads")
-    def refuse_early_hop(original, machine, key, *arguments):
-        if key.startswith("send") and early_charges and not refused_keys:
-            refused_keys.append(list_records(cluster, Charge)[-1].key)
-            return False
-        return (yield from original(machine, key, *arguments))
-
-    early_charges, refused_keys = track_early_charges(monkeypatch), []
-    cluster = build_cluster(job, planner=planner)
-    finish_job(cluster)
-    charges = [item for item in list_records(cluster, Charge) if item.key == refused_keys[0]]
-    assert [bool(charge.loads) for charge in charges] == [True, False]
-    assert get_violation_codes(cluster) == set()
 
 
 def alter_sum(hint):

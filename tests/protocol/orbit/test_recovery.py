@@ -21,7 +21,7 @@ from support.orbit_jobs import (
 
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.protocol.effects import run_effects
-from orbital_rebalancer.protocol.orbit import bundle_forwarder, orbit_leader
+from orbital_rebalancer.protocol.orbit import bundle_forwarder, orbit_leader, time_service
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Transmit, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
@@ -383,6 +383,7 @@ def test_leadership_transfer_that_arrives_twice_stays_within_the_budget(tmp_path
         reply = yield from original(self, node, target)
         return None if target == 1 else reply
 
+    monkeypatch.setattr(time_service, "MAX_BATCH_HOP_COUNT", 0)  # A batch has no such reply.
     job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2, "training.horizon_s": 400})
     cluster = run_job(job, successors={2: 1})
     assert sum(entry.cause == "handover" for entry in list_records(cluster, Succession)) == 2

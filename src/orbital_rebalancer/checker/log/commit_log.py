@@ -260,7 +260,7 @@ class LogReplay:
         """Whether the plans and satellites that fact refers to exist."""
         satellites = []
         if isinstance(fact, Charge):
-            satellites = [load[0] for load in fact.loads]
+            satellites = list(fact.map_debit_times_s())
         elif isinstance(fact, Inventories):
             if any(refusal[:2] not in self.plans for refusal in fact.refusals):
                 return False

@@ -249,17 +249,9 @@ class BundleForwarder:
                     *sizes,
                 )
             )
-            if parcel.is_kept:
-                copies = [node for node in (self.node, parcel.depositary) if node is not None]
-                checkpoint_holders = list(dict.fromkeys((*copies, *parcel.checkpoint_holders)))
-                del checkpoint_holders[CHECKPOINT_HOLDER_COUNT:-CHECKPOINT_HOLDER_COUNT]
-                parcel = replace(
-                    parcel, checkpoint_holders=tuple(checkpoint_holders), depositary=None
-                )
             if call.is_delivered:
-                yield SendArrival(
-                    min(call.target, self._ground), Arrival(parcel, data, call.segments)
-                )
+                arrival = Arrival(build_sent_header(parcel, self.node), data, call.segments)
+                yield SendArrival(min(call.target, self._ground), arrival)
 
     def accept_parcel(self, parcel: Parcel, data: bytes) -> Effects[list[bytes]]:
         """Take custody. Return the fragments of a bundle for this node, once all have arrived."""
@@ -268,8 +260,7 @@ class BundleForwarder:
             return []
         bundle_queue.last_arrival, self.data[parcel.key] = (parcel.key, self.time_s), data
         if parcel.destination != self.node:
-            forwarded = replace(parcel, route=parcel.route[1:], ready_s=self.time_s, pauses=())
-            bundle_queue.outbox.append(forwarded)
+            bundle_queue.outbox.append(build_forwarded_header(parcel, self.time_s))
             return []
         if parcel.kind not in BUNDLE_KINDS:
             del self.data[parcel.key]
@@ -296,20 +287,16 @@ class BundleForwarder:
 
     def acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
         """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
-        bundle_queue, contact = self.bundle_queue, parcel.route[0]
+        bundle_queue = self.bundle_queue
         if parcel.is_report_fragment and call.segments and not call.is_sent:
             # It stays first in its queue, so that the oldest bundle gets all of the income.
             delayed = replace(parcel, ready_s=self.time_s + RECHARGE_DELAY_S, pauses=())
             bundle_queue.outbox[bundle_queue.outbox.index(parcel)] = delayed
             return []
         data = self.data.pop(parcel.key)
-        bundle_queue.outbox = [
-            _yield_link(other, parcel, call.segments, self.time_s)
-            if other.route[0] == contact
-            else other
-            for other in bundle_queue.outbox
-            if other is not parcel
-        ]
+        bundle_queue.outbox = list_remaining_parcels(
+            bundle_queue.outbox, parcel, call.segments, self.time_s
+        )
         if call.is_accepted:
             return []
         may_open = parcel.confers_leadership and self.node != self._ground
@@ -411,6 +398,32 @@ def _sum_durations_s(segments: Segments) -> float:
 
 def _compute_max_detour_hop_s(call: Acknowledge) -> float:
     return LEADERSHIP_TRANSFER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
+
+
+def build_sent_header(parcel: Parcel, sender: int) -> Parcel:
+    """Return the header that crosses the link. It omits the parcel's progress at sender."""
+    if parcel.is_kept:
+        copies = [node for node in (sender, parcel.depositary) if node is not None]
+        checkpoint_holders = list(dict.fromkeys((*copies, *parcel.checkpoint_holders)))
+        del checkpoint_holders[CHECKPOINT_HOLDER_COUNT:-CHECKPOINT_HOLDER_COUNT]
+        parcel = replace(parcel, checkpoint_holders=tuple(checkpoint_holders), depositary=None)
+    return replace(parcel, ready_s=0.0, pauses=())
+
+
+def build_forwarded_header(parcel: Parcel, time_s: float) -> Parcel:
+    """Return the header with which a relay queues parcel, which has arrived at time_s."""
+    return replace(parcel, route=parcel.route[1:], ready_s=time_s, pauses=())
+
+
+def list_remaining_parcels(
+    outbox: list[Parcel], sent: Parcel, segments: Segments, time_s: float
+) -> list[Parcel]:
+    """Return outbox without sent, which has used its contact during segments."""
+    return [
+        _yield_link(other, sent, segments, time_s) if other.route[0] == sent.route[0] else other
+        for other in outbox
+        if other is not sent
+    ]
 
 
 def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float) -> Parcel:

@@ -12,7 +12,7 @@ from orbital_rebalancer.base.arrays import BoolArray, RecordArray
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import Tick
 from orbital_rebalancer.records.codec import build_decoder
-from orbital_rebalancer.records.facts import ChargedLoad
+from orbital_rebalancer.records.facts import BatchedHop, ChargedLoad
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -121,6 +121,10 @@ class Transmit(msgspec.Struct, frozen=True, tag=True):
     is_delivered: bool
 
 
+def build_transmit(hop: BatchedHop) -> Transmit:
+    return Transmit(hop.key, hop.source, hop.target, hop.segments, True, True)
+
+
 class Arrival(msgspec.Struct, frozen=True, tag=True):
     """A parcel, as it crosses the socket from its sender to its receiver."""
 
@@ -154,6 +158,49 @@ class Status(msgspec.Struct, frozen=True, tag=True):
     """False if its disk failed. The call then had no effect."""
     committed_checkpoint: str = ""
     """See Acknowledge."""
+
+
+class ReadParcels(msgspec.Struct, frozen=True, tag=True):
+    """Asks for those of the parcels keys that the outbox has. StoredParcels answers it."""
+
+    keys: list[str]
+
+
+class StoredParcels(msgspec.Struct, frozen=True, tag=True):
+    clock_s: float
+    """The time of the last call that the satellite's parts include."""
+    parcels: list[tuple[Parcel, bytes]]
+
+
+class PrepareHops(msgspec.Struct, frozen=True, tag=True):
+    """Execute these hops of a HopBatch in memory. Any later call but CommitHops undoes them."""
+
+    hops: list[tuple[BatchedHop, Arrival | None]]
+    """A hop has no Arrival if the satellite is its sender."""
+
+
+class PreparedHop(msgspec.Struct, frozen=True, array_like=True):
+    status: Status
+    sent_header: Parcel | None
+    step_loads: tuple[ChargedLoad, ...]
+
+
+class PreparedHops(msgspec.Struct, frozen=True, tag=True):
+    """Answers PrepareHops, up to the first hop that has not succeeded."""
+
+    hops: list[PreparedHop]
+
+
+class CommitHops(msgspec.Struct, frozen=True, tag=True):
+    """Durably debit the first hop_count prepared hops, and record the first record_count.
+
+    Only is_durable of the Status that answers it has a meaning.
+    """
+
+    hop_count: int
+    record_count: int
+    saves_parts: bool
+    """If so, it is the satellite's last call of the batch."""
 
 
 class PlanRequest(msgspec.Struct, frozen=True, tag=True):
@@ -216,6 +263,7 @@ class Confirmation(msgspec.Struct, frozen=True, tag=True):
 
 
 Call = Poll | Wake | Transmit | Arrival | Acknowledge
+BatchCall = ReadParcels | PrepareHops | CommitHops
 Request = (
     PlanRequest
     | AmendmentRequest
@@ -226,11 +274,11 @@ Request = (
     | ChargeRequest
 )
 Answer = PlanResult | Routing | Confirmation
+ServiceMessage = Call | BatchCall | Answer
+Reply = Request | Status | Arrival | StoredParcels | PreparedHops
 
-CALL_DECODER: msgspec.msgpack.Decoder[Call | Answer] = build_decoder(Call | Answer)
-REPLY_DECODER: msgspec.msgpack.Decoder[Request | Status | Arrival] = build_decoder(
-    Request | Status | Arrival
-)
+CALL_DECODER: msgspec.msgpack.Decoder[ServiceMessage] = build_decoder(ServiceMessage)
+REPLY_DECODER: msgspec.msgpack.Decoder[Reply] = build_decoder(Reply)
 
 
 class AskService(Effect, frozen=True):

@@ -48,6 +48,8 @@ class ServiceJournal:
         self.occupancy = LinkOccupancy()
         self.ground_parts: dict[str, bytes] = {}
         self.charged_loads = ChargeIndex()
+        self.last_batch: Charge | None = None
+        """The Charge of a HopBatch, until another entry shows that a later event has run."""
         self.round_count = 0
         self.leader: int | None = None
         """Both describe the newest entry's fork, for display."""
@@ -62,6 +64,8 @@ class ServiceJournal:
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         record, author = entry.record, get_author(entry.record)
+        if isinstance(record, Charge | Commit | Delivery | Lease | Plan | Succession):
+            self.last_batch = record if isinstance(record, Charge) and record.hops else None
         if not isinstance(record, Genesis | Delivery | Fact):
             has_round = isinstance(record, Commit) and record.get_round() is not None
             self.round_count = self._round_counts.get(record.previous_hash, 0) + has_round

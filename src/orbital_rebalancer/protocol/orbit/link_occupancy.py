@@ -37,6 +37,11 @@ class LinkOccupancy:
         self._start_s = 0.0
         self._reserved: RecordArray = np.zeros(0, HOP)
 
+    def __copy__(self) -> "LinkOccupancy":
+        occupancy = LinkOccupancy()
+        vars(occupancy).update(vars(self), _epochs=list(self._epochs))
+        return occupancy
+
     def add_schedule(self, schedule: Schedule) -> None:
         """A reserved hop occupies its link only during later epochs, and not between them."""
         hops = np.concatenate((self._reserved, schedule.hops))

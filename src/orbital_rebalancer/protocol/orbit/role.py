@@ -37,8 +37,8 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Parcel,
     Poll,
     SaveParts,
-    Segments,
     Status,
+    StoredParcels,
     Transmit,
     Wake,
 )
@@ -58,7 +58,8 @@ from orbital_rebalancer.protocol.orbit.standby_roles import Appointment
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.history import StepRepeated
+from orbital_rebalancer.records.facts import BatchedHop
+from orbital_rebalancer.records.history import LoadDebited, StepRepeated
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.store import Account
@@ -109,13 +110,17 @@ _FRAGMENTS_DECODER = build_decoder(list[bytes])
 _STATE_DECODER = build_decoder(CommittedState)
 
 
+def build_hop_debit_key(parcel_key: str, is_sender: bool, time_s: float) -> str:
+    return f"{'send' if is_sender else 'receive'} {parcel_key} at {time_s}"
+
+
 class OrbitRole:
     """Each call saves the state once, at its end, so an interrupted one can be repeated."""
 
     def __init__(
         self, config: LeaderConfig, member: SatelliteMachine, parts: dict[str, bytes]
     ) -> None:
-        self._config, self._member, self._parts = config, member, parts
+        self._config, self._parts = config, parts
         self._state: RoleState = (
             _ROLE_DECODER.decode(parts["role"]) if "role" in parts else RoleState()
         )
@@ -129,7 +134,25 @@ class OrbitRole:
         self._saved_server_state = self._server.state
         self._prepared_part: tuple[ServerState, bytes] = {}, b""
         """The state that prepare_step expects, and its encoding."""
+        self.attach_member(member)
+
+    def attach_member(
+        self, member: SatelliteMachine, debited_hop: BatchedHop | None = None
+    ) -> None:
+        """Use the account of member from now on.
+
+        The next calls repeat debited_hop, if given. The account has it, and may have later hops.
+        """
+        self._member, self._is_debited = member, debited_hop is not None
+        self._debited_steps = [load[1:] for load in debited_hop.step_loads] if debited_hop else []
         member.has_replica = self._can_take_over()
+
+    def read_parcels(self, keys: list[str]) -> StoredParcels:
+        forwarder = self._forwarder
+        parcels = filter(None, map(forwarder.find_parcel, keys))
+        return StoredParcels(
+            forwarder.time_s, [(item, forwarder.data[item.key]) for item in parcels]
+        )
 
     @property
     def _kept(self) -> KeptCheckpoints:
@@ -137,8 +160,10 @@ class OrbitRole:
 
     def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
         """term and slot are those of the coordinator that runs the time service."""
-        forwarder, energy, satellite = self._forwarder, self._config.energy, self._member.satellite
+        forwarder = self._forwarder
         account = yield from self._member.read_account(time_s)
+        if self._is_debited:
+            account = replace(account, clock_s=forwarder.time_s)
         if isinstance(call, Poll):
             return replace(self._build_status(), clock_s=max(forwarder.time_s, account.clock_s))
         if time_s < account.clock_s:  # a new time service could not poll this satellite
@@ -152,19 +177,17 @@ class OrbitRole:
             forwarder.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         )
         if isinstance(call, Transmit):
-            load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
             if (
                 parcel is None
                 or call.segments[0][0] < parcel.ready_s
-                or not (yield from self._debit_load(*load))
+                or not (yield from self._debit_hop(call.key, call, time_s))
             ):
                 return replace(self._build_status(), is_refused=True)
             yield from forwarder.transmit_parcel(parcel, call)
             return self._build_status()
         if isinstance(call, Arrival):
-            load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
             is_repeat = self._state.bundle_queue.last_arrival == (call.parcel.key, time_s)
-            if not (is_repeat or (yield from self._debit_load(*load))):
+            if not (is_repeat or (yield from self._debit_hop(call.parcel.key, call, time_s))):
                 return replace(self._build_status(), is_refused=True)
         self._state.bundle_queue.clock_s, fragments, replica = time_s, [], self._replica
         if (
@@ -258,11 +281,15 @@ class OrbitRole:
     def _can_take_over(self) -> bool:
         return self._replica is not None and not (self._waiting or self._state.leader_state)
 
-    def _debit_load(
-        self, name: str, segments: Segments, power_w: float, time_s: float
-    ) -> Effects[bool]:
-        loads = [(*segment, float(power_w)) for segment in segments]
-        return self._member.debit_loads(f"{name} at {time_s}", loads, time_s)
+    def _debit_hop(self, parcel_key: str, call: Transmit | Arrival, time_s: float) -> Effects[bool]:
+        member, energy, is_sender = self._member, self._config.energy, isinstance(call, Transmit)
+        power_w = float((energy.transmit_w if is_sender else energy.receive_w)[member.satellite])
+        loads = [(*segment, power_w) for segment in call.segments]
+        key = build_hop_debit_key(parcel_key, is_sender, time_s)
+        if not self._is_debited:
+            return (yield from member.debit_loads(key, loads, time_s))
+        yield Record(LoadDebited(member.satellite, key, loads))
+        return True
 
     def _encode_parts(self, has_replica_changed: bool) -> None:
         parts, names = self._parts, ["waiting", self._state.leadership_transfer_bundle]
@@ -548,10 +575,19 @@ class OrbitRole:
         return bundle.renewal is None or apply_renewal(replica, bundle.renewal)
 
     def _debit_step(self, plan: Plan) -> Effects[bool]:
-        member, key, time_s = self._member, f"step {plan.epoch}", self._forwarder.time_s
-        if (load := (yield from member.find_step_load(key, plan.schedule.step_s, time_s))) is None:
+        """The key ends with the time, since a sum that arrives again needs another step."""
+        member, time_s = self._member, self._forwarder.time_s
+        key = f"step {plan.epoch} at {time_s}"
+        if not self._is_debited:
+            load = yield from member.find_step_load(key, plan.schedule.step_s, time_s)
+            if load is None:
+                return False
+            yield AskService(ChargeRequest(plan.epoch, (member.satellite, *load)))
+            if not (yield from member.debit_loads(key, [load], time_s, load[1])):
+                return False
+        elif self._debited_steps:
+            yield Record(LoadDebited(member.satellite, key, [load := self._debited_steps.pop(0)]))
+        else:
             return False
-        yield AskService(ChargeRequest(plan.epoch, (member.satellite, *load)))
-        if is_debited := (yield from member.debit_loads(key, [load], time_s, load[1])):
-            yield Record(StepRepeated(member.satellite, plan.epoch, *load[:2]))
-        return is_debited
+        yield Record(StepRepeated(member.satellite, plan.epoch, *load[:2]))
+        return True

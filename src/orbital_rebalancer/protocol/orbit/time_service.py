@@ -10,11 +10,12 @@ other than a call may have changed its status.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
+from copy import copy
 from functools import partial
+from itertools import islice
 
 import numpy as np
-from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.spending import EnergyBudgetError
@@ -33,36 +34,35 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.orbit import calls
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Status
 from orbital_rebalancer.protocol.orbit.charge_writer import ChargeWriter
+from orbital_rebalancer.protocol.orbit.hop_batch import HopBatch, count_orderable_hops
+from orbital_rebalancer.protocol.orbit.hop_forecast import (
+    FAULT,
+    HOP,
+    POLL,
+    WAKE,
+    Event,
+    PredictedHop,
+    list_queue_heads,
+    predict_hops,
+)
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
-from orbital_rebalancer.protocol.orbit.link_occupancy import Transmission
+from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy, Transmission
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.facts import ChargedLoad
+from orbital_rebalancer.records.facts import BatchedHop, Charge, ChargedLoad
 from orbital_rebalancer.records.log import Delivery, Plan
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
 
 POLL_BATCH_SIZE = 64
+MAX_BATCH_HOP_COUNT = 32
+MAX_BATCH_BYTES = 2**24
+"""Of tensors. This process holds and sends a copy for each hop of a batch."""
 MIN_POLL_DELAY_S = 1.0
 """A satellite that failed outside the scenario is polled after this time, which then doubles."""
-
-FAULT, POLL, HOP, WAKE = range(4)
-"""The kinds of events, in the order in which simultaneous ones run."""
 
 
 def _build_charge_key(parcel: Parcel, sender: int, time_s: float) -> str:
     return f"{parcel.key} from {sender} at {time_s}"
-
-
-def _predict_status(
-    status: Status | None, parcel: Parcel, call: calls.Acknowledge
-) -> Status | None:
-    """Return the status of the sender after call, or None if call may change its other parcels."""
-    if not (status and call.is_accepted) or call.committed_checkpoint:
-        return None
-    others = [other for other in status.parcels if other.key != parcel.key]
-    if parcel.depositary is not None or any(other.route[0] == parcel.route[0] for other in others):
-        return None
-    return replace(status, parcels=others)
 
 
 class TimeService:
@@ -82,14 +82,14 @@ class TimeService:
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
         self._prepared: tuple[bytes, calls.PlanResult] | None = None
         self._is_attempt_running = False
-        self._early_charges: dict[str, ChargeWriter] = {}
-        """By its key, the writer of the hop that _charge_next_hop expects."""
 
     def run_events(self) -> Effects[None]:
         """Run until the ground leads, and its next epoch is the next event, or to the horizon."""
         self._time_s = max(self._time_s, self._journal.time_s)
         if self._needs_poll:
             self._needs_poll = False
+            if self._journal.last_batch is not None:
+                yield from self._complete_batch(self._journal.last_batch)
             yield from self._poll_satellites(range(self._ground))
         while True:
             if self._polled_epoch != self._journal.epoch:
@@ -102,6 +102,8 @@ class TimeService:
             if not self.manager.is_leased and due_s > self._log.committed.time_s:
                 return
             assert due_s < math.inf, "a lease ends at the horizon"
+            if kind == HOP and (yield from self._run_batch(state)):
+                continue
             self._time_s = max(self._time_s, self._journal.time_s, due_s)
             is_suspended = self.manager.is_suspended(self._time_s, state.timeline.ground_recovery_s)
             if (kind, node) == (WAKE, self._ground) and is_suspended:
@@ -120,27 +122,27 @@ class TimeService:
                 wake = calls.Wake(self._journal.epoch + 1, entries)
                 yield from self._call_node(node, wake)
 
-    def _find_next_event(self, timeline: effects.FaultTimeline) -> tuple[float, int, int, int]:
-        """Return (time, kind, node, index of the parcel)."""
-        events = [(timeline.next_fault_s, FAULT, 0, 0)]
-        events += [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
+    def _find_next_event(self, timeline: effects.FaultTimeline) -> Event:
+        events = []
         cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
         for node, status in self._statuses.items():
-            queues = set()
-            for index, parcel in enumerate(status.parcels):
-                ready_s = min(ready_s, parcel.ready_s)
-                if (queue := (parcel.route[0], parcel.is_urgent)) not in queues:
-                    queues.add(queue)
-                    hop = cached.get((node, parcel)) or self._find_transmission(parcel)
-                    if node == self._ground and self._has_sender_just_recovered(hop, timeline):
-                        hop = hop._replace(due_s=self._time_s, segments=[], is_complete=False)
-                    self._transmissions[node, parcel] = hop
-                    events.append((hop.due_s, HOP, node, index))
+            ready_s = min([ready_s, *(parcel.ready_s for parcel in status.parcels)])
+            for index, parcel in list_queue_heads(status.parcels):
+                hop = cached.get((node, parcel)) or self._find_transmission(parcel)
+                if node == self._ground and self._has_sender_just_recovered(hop, timeline):
+                    hop = hop._replace(due_s=self._time_s, segments=[], is_complete=False)
+                self._transmissions[node, parcel] = hop
+                events.append((hop.due_s, HOP, node, index))
         self._journal.occupancy.discard_before(ready_s)
         self.manager.min_end_s = max(timeline.ground_recovery_s, self._find_counted_hops_end_s())
         self._statuses[self._ground] = self.manager.build_status()
-        events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
-        return min(events)
+        return min(events + self._list_timers(timeline))
+
+    def _list_timers(self, timeline: effects.FaultTimeline) -> list[Event]:
+        """Return the events other than hops."""
+        events = [(timeline.next_fault_s, FAULT, 0, 0)]
+        events += [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
+        return events + [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
 
     def _has_sender_just_recovered(
         self, hop: Transmission, timeline: effects.FaultTimeline
@@ -159,10 +161,12 @@ class TimeService:
         result_s = self._log.committed.version_s
         return max((hop.due_s for hop in hops if hop.segments[0][0] < result_s), default=0.0)
 
-    def _find_transmission(self, parcel: Parcel) -> Transmission:
+    def _find_transmission(
+        self, parcel: Parcel, occupancy: LinkOccupancy | None = None
+    ) -> Transmission:
         row = self._config.read_contact(parcel.route[0])
         factors = self._config.get_link_factors(*row.item()[:2])
-        return self._journal.occupancy.find_transmission(parcel, row, factors)
+        return (occupancy or self._journal.occupancy).find_transmission(parcel, row, factors)
 
     def _inspect_nodes(self, nodes: Iterable[int]) -> Effects[effects.ClusterState]:
         """Bring the hosts to the present time, unless that can change nothing for nodes."""
@@ -226,20 +230,26 @@ class TimeService:
             yield from self._note_failure(satellite)
         running = [satellite for satellite in satellites if satellite not in down]
         for first in range(0, len(running), POLL_BATCH_SIZE):
-            batch, tag = running[first : first + POLL_BATCH_SIZE], self._build_call_tag()
-            for satellite in batch:
-                yield self._build_send(satellite, tag, calls.Poll())
-            for satellite in batch:
-                reply = yield from self._receive_reply(tag, satellite, satellite)
+            polls = dict.fromkeys(running[first : first + POLL_BATCH_SIZE], calls.Poll())
+            for satellite, reply in (yield from self._call_satellites(polls)).items():
                 yield from self._note_status(satellite, reply)
+
+    def _call_satellites(
+        self, requests: Mapping[int, calls.Poll | calls.BatchCall]
+    ) -> Effects[dict[int, calls.Reply | None]]:
+        """Send all calls before awaiting the first reply."""
+        tag, replies = self._build_call_tag(), {}
+        for satellite, call in requests.items():
+            yield self._build_send(satellite, tag, call)
+        for satellite in requests:
+            replies[satellite] = yield from self._receive_reply(tag, satellite, satellite)
+        return replies
 
     def _build_call_tag(self) -> Tag:
         self._call_count += 1
         return Tag(self._term, CALL_EPOCH, self._call_count)
 
-    def _build_send(
-        self, satellite: int, tag: Tag, call: calls.Call | calls.Answer
-    ) -> effects.SendCall:
+    def _build_send(self, satellite: int, tag: Tag, call: calls.ServiceMessage) -> effects.SendCall:
         message = CallMessage(
             tag,
             self._ground,
@@ -250,9 +260,7 @@ class TimeService:
         )
         return effects.SendCall(satellite, message)
 
-    def _receive_reply(
-        self, tag: Tag, source: int, sender: int
-    ) -> Effects[calls.Request | Status | calls.Arrival | None]:
+    def _receive_reply(self, tag: Tag, source: int, sender: int) -> Effects[calls.Reply | None]:
         """Return what source answers to the call tag, or None if it or sender fails."""
         yield effects.ExpectReply(tag, source, sender)
         event = yield from self._receive_event()
@@ -386,7 +394,7 @@ class TimeService:
             if node == self._ground and (has_unknown_status or not parcel.is_urgent):
                 yield from self._persist_clock()
             key = _build_charge_key(parcel, node, self._time_s)
-            charges = self._early_charges.pop(key, ChargeWriter(self._log, key, self._time_s))
+            charges = ChargeWriter(self._log, key, self._time_s)
             yield from charges.charge_loads(self._list_hop_loads(call))
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
@@ -406,38 +414,104 @@ class TimeService:
             is_accepted=reply is not None and not reply.is_refused,
             committed_checkpoint=reply.committed_checkpoint if reply else "",
         )
-        if node == self._ground:
-            yield from self._call_node(node, acknowledge)
-            return
-        yield self._build_send(node, tag := self._build_call_tag(), acknowledge)
-        if (expected := _predict_status(self._statuses.get(node), parcel, acknowledge)) is not None:
-            self._statuses[node] = expected  # until the reply
-            yield from self._charge_next_hop()
-        yield from self._complete_call(tag, node, node)
+        yield from self._call_node(node, acknowledge)
 
-    def _charge_next_hop(self) -> Effects[None]:
-        """While a sender stores its acknowledgement, append the Charge that would follow it.
+    def _run_batch(self, state: effects.ClusterState) -> Effects[bool]:
+        """Run the next hops together, if there are several. Return whether anything has run."""
+        predictions = list(islice(self._predict_batch(state), MAX_BATCH_HOP_COUNT))
+        hops = [
+            BatchedHop(parcel.key, hop.source, hop.target, parcel.route[0], hop.due_s, hop.segments)
+            for parcel, hop, _, _ in predictions
+        ]
+        if len(hops := hops[: count_orderable_hops(hops)]) < 2:
+            return False
+        key = f"batch at {hops[0].time_s}"
+        if self._journal.charged_loads.get_loads(key):
+            return False
+        batch = HopBatch(hops, self._call_satellites)
+        yield from batch.prepare_hops()
+        batch.limit_hops(predictions)
+        if not (hops := batch.hops):
+            return False
+        transmits = map(calls.build_transmit, hops)
+        loads = [load for call in transmits for load in self._list_hop_loads(call)]
+        loads += [load for hop in hops for load in hop.step_loads]
+        charge = Charge(key=key, time_s=hops[0].time_s, loads=tuple(loads), hops=tuple(hops))
+        if self._log.meter is not None and self._log.meter.find_excess(charge):
+            return False  # The budget ends at one of these hops.
+        yield from self._log.append_record(charge)
+        for hop in hops:
+            self._journal.occupancy.add_transmission(hop.contact, hop.segments)
+        self._time_s = hops[-1].time_s
+        if (statuses := (yield from batch.commit_hops())) is None:
+            yield from self._abandon_batch(charge)
+            yield from self._poll_satellites(sorted(charge.map_debit_times_s()))
+        for satellite, status in (statuses or {}).items():
+            yield from self._note_status(satellite, status)
+        return True
 
-        A Charge advances no clock, so a stop repeats the same events. Only an unscheduled fault
-        can still prevent the hop, which then stays charged, as if its sender had failed in it.
+    def _predict_batch(self, state: effects.ClusterState) -> Iterator[PredictedHop]:
+        """Yield the next events, for as long as they are hops that are likely to succeed.
+
+        The first is later than any clock, so a satellite's clock shows whether it has saved them.
         """
-        state: effects.ClusterState = yield effects.InspectCluster()
-        has_faults = replace(state.timeline, boundary_s=-math.inf) != effects.FaultTimeline()
-        has_faults |= bool(self._failures or state.down_satellites)
-        if has_faults or self._log.meter is not None or not self.manager.is_leased:
+        if not self.manager.is_leased or self._log.stopping.has_result:
+            return  # LeaseManager.min_end_s would change with each hop.
+        occupancy, outboxes = copy(self._journal.occupancy), {}
+        events = self._list_timers(state.timeline)
+        for node, status in self._statuses.items():
+            if node != self._ground:
+                outboxes[node] = status.parcels
+                continue
+            for index, parcel in list_queue_heads(status.parcels):
+                hop = self._transmissions[node, parcel]
+                hop = self._find_transmission(parcel) if hop.segments else hop
+                events.append((hop.due_s, HOP, node, index))
+        find_transmission = partial(self._find_transmission, occupancy=occupancy)
+        time_s = math.nextafter(max(self._time_s, self._journal.time_s), math.inf)
+        byte_count = 0
+        for item in predict_hops(outboxes, self._transmissions, find_transmission, min(events)):
+            parcel, hop = item.parcel, item.transmission
+            byte_count += parcel.tensor_byte_count
+            if hop.due_s < time_s or byte_count > MAX_BATCH_BYTES:
+                return
+            if not self._can_batch_hop(parcel, hop, state):
+                return
+            occupancy.add_transmission(parcel.route[0], hop.segments)
+            time_s = hop.due_s
+            yield item
+
+    def _can_batch_hop(
+        self, parcel: Parcel, hop: Transmission, state: effects.ClusterState
+    ) -> bool:
+        """Whether _run_hop would deliver parcel to a satellite with the calls of a BatchedHop."""
+        if not (hop.segments and hop.is_complete) or hop.target >= self._ground:
+            return False
+        if hop.target in self._failures or parcel.depositary is not None:
+            return False
+        if self._journal.charged_loads.get_loads(_build_charge_key(parcel, hop.source, hop.due_s)):
+            return False
+        return not state.is_link_cut(hop.source, hop.target, hop.segments[0][0], hop.due_s)
+
+    def _complete_batch(self, charge: Charge) -> Effects[None]:
+        """Run what an earlier term has left of the batch of charge."""
+        down = (yield from self._inspect_nodes([])).down_satellites
+        if charge.time_s <= self._time_s:  # The hosts have passed a later fault boundary.
             return
-        due_s, kind, node, index = self._find_next_event(state.timeline)
-        if kind != HOP or node == self._ground or due_s < max(self._time_s, self._journal.time_s):
-            return
-        parcel = self._statuses[node].parcels[index]
-        hop = self._transmissions[node, parcel]
-        if not hop.is_complete or hop != self._find_transmission(parcel):
-            return
-        if not state.is_link_cut(hop.source, hop.target, hop.segments[0][0], due_s):
-            call = calls.Transmit(parcel.key, hop.source, hop.target, hop.segments, True, True)
-            key = _build_charge_key(parcel, node, due_s)
-            self._early_charges = {key: ChargeWriter(self._log, key, due_s)}
-            yield from self._early_charges[key].charge_loads(self._list_hop_loads(call))
+        batch = HopBatch(list(charge.hops), self._call_satellites)
+        if down.isdisjoint(charge.map_debit_times_s()):
+            yield from batch.prepare_hops(is_inherited=True)
+            if batch.is_prepared() and (yield from batch.commit_hops()) is not None:
+                return
+        yield from self._abandon_batch(charge)
+
+    def _abandon_batch(self, charge: Charge) -> Effects[None]:
+        """After a failure outside the scenario, the hops stay charged, and no term repeats them.
+
+        A parcel that its origin has not released is overdue there, and so is routed again.
+        """
+        self._time_s = charge.hops[-1].time_s
+        yield from self._persist_clock()
 
     def _list_hop_loads(self, call: calls.Transmit) -> list[ChargedLoad]:
         energy, radios = self._config.energy, []

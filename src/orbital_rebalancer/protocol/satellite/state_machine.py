@@ -3,7 +3,9 @@
 import math
 from collections import deque
 from collections.abc import Callable
+from copy import copy
 from dataclasses import dataclass, field
+from dataclasses import replace as replace_fields
 from itertools import chain
 from typing import NamedTuple, cast
 
@@ -359,6 +361,21 @@ class SatelliteMachine:
         if is_saved := (yield from self._save_account(debited, time_s)):
             yield Record(LoadDebited(self.satellite, key, loads))
         return is_saved
+
+    def copy_without_camera(self) -> "SatelliteMachine":
+        """Return a machine for tentative debits: it changes nothing but through its effects."""
+        machine = copy(self)
+        if self._config.camera is not None:
+            machine._config = replace_fields(self._config, camera=None)
+        return machine
+
+    def save_accounts(self, accounts: list[Account], time_s: float) -> Effects[bool]:
+        """Make the successive accounts of copy_without_camera durable, with one write."""
+        account = yield from self.read_account(time_s)
+        for debited in accounts:
+            self._log_idle_shutdowns(account, debited.time_s)
+            account = debited
+        return (yield from self._save_account(account, time_s))
 
     def find_step_load(self, key: str, duration_s: float, time_s: float) -> Effects[Load | None]:
         """Return the load of a standby's step, once its processor is free. None if unaffordable."""
