@@ -16,15 +16,17 @@ standbys stepped the same momentum. The trial rounds looked for such state only 
 | Refuse any change of an attribute | It also refuses caches and scratch arrays, which are harmless. |
 | Call twice with equal tasks, and compare the results | It misses a counter that matters only after the three trial rounds. |
 | The same, and compare the attributes after both calls | The first fix. A cache is equal after both, and a counter is not. The independent test of that fix passed a running maximum through it, which is equal after both too: 0.134 against 0.124. |
-| The same, and repeat each call on a new object | Chosen. |
+| The same, and repeat each call on a new object | The second fix. Its independent test passed a running maximum in a module's dictionary: 0.1335 on processes, and 0.124 in-process. |
+| Compare the module's globals before and after a call | It would refuse caches and scratch arrays. |
+| The second fix, and a round in a new process after the same and after other samples | Chosen. A value from the first call never changes within one process, so only a new one shows it. |
 
 ## Fix
 The trial rounds apply the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
 
 ## Cost
 A user's algorithm takes five more trial steps of the server, up to four more trial sums, and four more calls of its constructors. A counter that only serves logging is now refused too, as is an attribute with uninitialized memory.
-A run that has already started is not tested again. A global variable is detected only if it changes a repeated call. The independent test of the second fix passed a running maximum in a module's dictionary, which is an open bug.
+A run that has already started is not tested again. The four new processes take two rounds of ten samples each. A global variable that first matters after the trial rounds is not detected.
 
 ## Test
-`test_state_in_an_attribute_is_refused` in `tests/training/algorithms/test_user_algorithms.py`. `test_state_outside_the_task_is_refused` in
+`test_state_in_an_attribute_or_a_module_is_refused` in `tests/training/algorithms/test_user_algorithms.py`. `test_state_outside_the_task_is_refused` in
 `tests/cli/test_plugin_side_effects.py` used to assert that a built-in model permits such state. It now asserts the refusal.

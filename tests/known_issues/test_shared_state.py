@@ -7,7 +7,6 @@ from support.table_jobs import RING_JOB, write_scenario
 import orbital_rebalancer as orbital
 
 ALGORITHM = """
-import numpy as np
 from orbital_rebalancer import Algorithm, ServerOptimizer
 from orbital_rebalancer.training.algorithms.fedavg import LocalSgd
 
@@ -15,8 +14,8 @@ STATE = {}
 
 class Client(LocalSgd):
     def train(self, task):
-        change = super().train(task)
-        return 0.1 * change / STATE.setdefault("first_peak", np.abs(change).max())
+        STATE["call_count"] = STATE.get("call_count", 0) + 1
+        return super().train(task) * (0.5 if STATE["call_count"] > 50 else 1.0)
 
 class Server(ServerOptimizer):
     def compute_step(self, task):
@@ -27,8 +26,8 @@ algorithm = Algorithm(Client, Server, {"learning_rate": 0.05})
 
 
 @pytest.mark.processes
-@mark_known_issue("the trial rounds repeat each call on a new object, but in the same module")
-def test_algorithm_with_a_first_value_in_its_module_is_refused(tmp_path):
+@mark_known_issue("a counter in a module looks like a log until it changes a result")
+def test_algorithm_with_a_late_counter_in_its_module_is_refused(tmp_path):
     with guard_setup():
         (tmp_path / "entry.py").write_text(ALGORITHM)
         path = write_scenario(tmp_path, RING_JOB | {"training.algorithm": "entry:algorithm"})

@@ -1,4 +1,4 @@
-"""Refuses a user's algorithm whose objects keep state between calls.
+"""Refuses a user's algorithm whose objects or modules keep state between calls.
 
 A process has one client and one server object. Which satellites, standbys and trial rounds share it
 depends on the engine, the model workers and the restarts, so such state would change the result.
@@ -53,9 +53,13 @@ def _build_error(owner: Owner, effect: str) -> InputError:
     )
 
 
+def have_equal_values(first: object, second: object) -> bool:
+    return _freeze_value(first) == _freeze_value(second)
+
+
 def require_equal_results(first: object, second: object, owner: Owner) -> None:
     """Raise InputError unless the numbers and arrays that two calls of owner gave are equal."""
-    if _freeze_value(first) != _freeze_value(second):
+    if not have_equal_values(first, second):
         raise _build_error(owner, "returned different results")
 
 

@@ -34,7 +34,11 @@ from orbital_rebalancer.training.models.stages import (
     list_stages,
 )
 from orbital_rebalancer.training.recipes import list_recipes
-from orbital_rebalancer.training.repeatability import call_twice, require_equal_results
+from orbital_rebalancer.training.repeatability import (
+    call_twice,
+    have_equal_values,
+    require_equal_results,
+)
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import (
     ServerState,
@@ -84,6 +88,8 @@ def validate_training(
     try:
         run_stages = partial(_run_stages, scenario, trainer, spec, tiles, labels)
         call_in_worker(run_stages, scenario.cluster.stall_timeout_s)
+        if is_import_path(scenario.training.algorithm) and not is_resuming():
+            _require_stateless_modules(scenario, trainer, tiles, labels)
     except WorkerExitError as error:
         raise InputError(
             f"training.model = {scenario.training.model!r}: in a trial round {error}."
@@ -117,6 +123,40 @@ def _run_stages(
         logits = trainer.model.compute_logits(tiles)
         if not np.allclose(logits, expected, rtol=1e-3, atol=1e-4, equal_nan=True):
             raise ValueError("the reloaded state_dict does not reproduce the model's logits")
+
+
+def _require_stateless_modules(
+    scenario: Scenario, trainer: Trainer, tiles: ByteArray, labels: IntArray
+) -> None:
+    """Raise InputError if a round's result depends on the samples of the process's first round.
+
+    A value that a module keeps from its first call never changes within one process. So each of
+    two samples follows itself in one new process, and the other sample in another.
+    """
+    layout, timeout_s = trainer.model.layout, scenario.cluster.stall_timeout_s
+    recipe = list_recipes(scenario, layout)[0]
+    samples = np.random.default_rng(0).integers(len(labels), size=(2, sum(SAMPLE_COUNTS)))
+
+    def run_rounds(*round_samples: IntArray) -> tuple[object, object]:
+        result: tuple[object, object] = None, None
+        with _explain_failure(scenario.training.model, f"a trial round of {recipe.algorithm!r}"):
+            for indices in round_samples:
+                state = initialize_state(trainer.initialize(scenario.seed))
+                with limit_call(f"a trial round of {recipe.algorithm!r}", timeout_s):
+                    total = _compute_update_sum(
+                        trainer, state, recipe, tiles[indices], labels[indices]
+                    )
+                    result = total, apply_update(layout, state, recipe, total).state
+        return result
+
+    for last in samples:
+        first_result, second_result = (
+            call_in_worker(partial(run_rounds, first, last), timeout_s) for first in samples
+        )
+        if not have_equal_values(first_result, second_result):
+            components = get_components(layout, recipe)
+            require_equal_results(first_result[0], second_result[0], components.client)
+            require_equal_results(first_result[1], second_result[1], components.server)
 
 
 def warm_up_training(scenario: Scenario, trainer: Trainer, dataset: Dataset, world: World) -> None:

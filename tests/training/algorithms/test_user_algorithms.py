@@ -344,10 +344,31 @@ class FirstScaleServer(Server):
         return 0.1 * task.change / vars(self).setdefault("scale", np.abs(task.change).max())
 
 
+MODULE_STATE = {}
+
+
+class FirstPeakClient(Client):
+    def train(self, task):
+        change = super().train(task)
+        return 0.1 * change / MODULE_STATE.setdefault("peak", np.abs(change).max())
+
+
+class ModuleMaximumClient(Client):
+    def train(self, task):
+        change = super().train(task)
+        MODULE_STATE["bound"] = max(MODULE_STATE.get("bound", 1e-9), np.abs(change).max())
+        return change * (0.1 / MODULE_STATE["bound"])
+
+
+class ModuleScaleServer(Server):
+    def compute_step(self, task):
+        return 0.1 * task.change / MODULE_STATE.setdefault("scale", np.abs(task.change).max())
+
+
 class CachingClient(Client):
     def train(self, task):
         mask = vars(self).setdefault("mask", np.arange(self.layout.size) % 2)
-        self.scratch = super().train(task) * mask
+        self.scratch = MODULE_STATE["scratch"] = super().train(task) * mask
         return self.scratch.astype(np.float32)
 
 
@@ -367,9 +388,12 @@ def validate_algorithm():
         (RunningMaximumClient, Server, "RunningMaximumClient.train with equal tasks returned"),
         (Client, FirstScaleServer, "FirstScaleServer.compute_step with equal tasks returned"),
         (Client, LateDecayServer, "changed self.step_count"),
+        (FirstPeakClient, Server, "FirstPeakClient.train with equal tasks returned"),
+        (ModuleMaximumClient, Server, "ModuleMaximumClient.train with equal tasks returned"),
+        (Client, ModuleScaleServer, "ModuleScaleServer.compute_step with equal tasks returned"),
     ],
 )
-def test_state_in_an_attribute_is_refused(register_algorithm, client, server, expected):
+def test_state_in_an_attribute_or_a_module_is_refused(register_algorithm, client, server, expected):
     register_algorithm(CachingClient)
     validate_algorithm()
     register_algorithm(client, server)
