@@ -1,6 +1,7 @@
 from itertools import pairwise
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.operation_counts import count_executed_lines
@@ -13,7 +14,6 @@ from orbital_rebalancer.base.ranges import (
     exclude_ranges,
     list_tile_ids,
     merge_ranges,
-    split_ranges,
     subtract_ranges,
     unite_ranges,
 )
@@ -100,9 +100,10 @@ def test_subtract_finds_each_difference_between_similar_sets(toggled_ids):
     assert_canonical(unite_ranges(ranges, removed), id_sets[0] | id_sets[1])
 
 
-def test_subtract_skips_the_ranges_that_both_sets_have():
+@pytest.mark.parametrize("is_one_range", [False, True])
+def test_subtract_skips_the_covered_ranges(is_one_range):
     ranges = RangeSet.from_ranges((first, first + 1) for first in range(0, 20_000, 2))
-    removed = exclude_ranges(ranges, [(5000, 5001)])
+    removed = exclude_ranges([(0, 20_000)] if is_one_range else ranges, [(5000, 5001)])
     assert count_executed_lines(lambda: subtract_ranges(ranges, removed)) < 100
 
 
@@ -112,13 +113,3 @@ def test_contains_is_set_membership(tile_ids):
     expected = [tile_id in expand_ids(MANY_RANGES) for tile_id in tile_ids]
     for ranges in MANY_RANGES, RangeSet.from_ranges(MANY_RANGES):
         assert contains_tiles(ranges, np.array(tile_ids, np.int64)).tolist() == expected
-
-
-@DETERMINISTIC
-@given(st.lists(RANGE, max_size=8), st.integers(1, 10))
-def test_split_keeps_the_order_and_fills_each_block(ranges, tile_count):
-    tile_ids = expand_ids(ranges)
-    expected = [
-        tile_ids[start : start + tile_count] for start in range(0, len(tile_ids), tile_count)
-    ]
-    assert list(map(expand_ids, split_ranges(ranges, tile_count))) == expected

@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 import pytest
+from support.orbit_jobs import wrap_function
 
 from orbital_rebalancer.records.tensor_files import build_file_name
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -40,6 +41,25 @@ def test_content_is_synced_before_its_name(tmp_path, monkeypatch):
 def test_name_cannot_leave_the_directory(tmp_path):
     with pytest.raises(ValueError, match="not the name of a tensor file"):
         TensorStore(tmp_path).get_path("../run.json")
+
+
+def test_removal_lists_a_bounded_number_of_files_on_average(tmp_path, monkeypatch):
+    store, models, listed_counts = TensorStore(tmp_path), [], []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+
+    @wrap_function(monkeypatch, os, "listdir")
+    def list_directory(original, path):
+        listed_counts.append(len(names := original(path)))
+        return names
+
+    for version in range(400):
+        model, state = (build_file_name(version, kind, b"") for kind in ("model", "state"))
+        store.write_files({model: b"", state: b""})
+        if version == 300:
+            TensorStore(tmp_path).write_files({build_file_name(version, "state", b"a"): b"a"})
+        store.remove_obsolete_files([state, *(models := [model, *models])])
+    assert sum(listed_counts) < 400 * 64
+    assert set(store.list_files()) == {state, *models}
 
 
 def test_uncommitted_files_are_removed_but_not_those_of_later_versions(tmp_path):

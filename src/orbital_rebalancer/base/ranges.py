@@ -13,7 +13,7 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
 
 RangeSequence: TypeAlias = Sequence[tuple[int, int]]
 """Ranges or a RangeSet."""
-_MIN_VECTORIZED_BOUND_COUNT = 32
+_MIN_VECTORIZED_RANGE_COUNT = 16
 """Below this, a loop is faster than the calls of NumPy."""
 
 
@@ -109,10 +109,7 @@ class RangeSet(Sequence[tuple[int, int]]):
     def list_absent_ranges(self, ranges: RangeSequence) -> Ranges:
         """Return the parts of ranges outside this set."""
         bounds, absent = self.bounds, list[tuple[int, int]]()
-        if (
-            type(ranges) is RangeSet
-            and min(len(bounds), len(ranges.bounds)) >= _MIN_VECTORIZED_BOUND_COUNT
-        ):
+        if type(ranges) is RangeSet and bounds and len(ranges) >= _MIN_VECTORIZED_RANGE_COUNT:
             rows, own = ranges.view_bounds().reshape(-1, 2), self.view_bounds()
             indices = own.searchsorted(rows[:, 0], "right")
             is_covered = (indices & 1 == 1) & (rows[:, 1] <= own.take(indices, mode="clip"))
@@ -185,20 +182,6 @@ def count_tiles(ranges: Iterable[tuple[int, int]]) -> int:
     if type(ranges) is RangeSet:
         return ranges.offsets[-1]
     return sum(stop - first for first, stop in ranges)
-
-
-def split_ranges(ranges: Ranges, tile_count: int) -> Iterator[Ranges]:
-    """Yield the ids of ranges in their order, at most tile_count at a time."""
-    block, free_count = list[tuple[int, int]](), tile_count
-    for first, stop in ranges:
-        while stop - first >= free_count:
-            yield [*block, (first, first + free_count)]
-            block, first, free_count = [], first + free_count, tile_count
-        if first < stop:
-            block.append((first, stop))
-            free_count -= stop - first
-    if block:
-        yield block
 
 
 def list_tile_ids(ranges: RangeSequence) -> IntArray:

@@ -57,6 +57,15 @@ def _find_lost_sectors(references: RecordArray, is_intact: BoolArray) -> BoolArr
     return np.repeat(is_zero | is_corrupt, counts)
 
 
+def _list_parts(segments: IntArray, positions: IntArray) -> list[tuple[int, int, int, int]]:
+    """Return the runs of adjacent records, as parts of SegmentFiles.read_tiles."""
+    is_first = np.ones(len(segments), bool)
+    is_first[1:] = (np.diff(segments) != 0) | (np.diff(positions) != 1)
+    (firsts,) = is_first.nonzero()
+    columns = segments[firsts], positions[firsts], firsts, np.append(firsts, len(segments))[1:]
+    return list(zip(*(column.tolist() for column in columns), strict=True))
+
+
 class SegmentContents(NamedTuple):
     tile_ids: IntArray
     """Per whole record. Negative if it is corrupt or unreadable."""
@@ -163,6 +172,24 @@ class SegmentFiles:
         records = self._render_tiles(tile_ids)
         digests = compute_digests(records[:, :-CHECKSUM_BYTES])
         return records, build_references(tile_ids, digests) == references
+
+    def verify_tiles(
+        self, tile_ids: IntArray, segments: IntArray, positions: IntArray, must_render: bool
+    ) -> BoolArray:
+        """Return which of tile_ids are intact at their positions of the ascending segments.
+
+        Unless must_render, a reference is not compared with its pixels.
+        """
+        is_intact = np.ones(len(tile_ids), bool)
+        count = np.count_nonzero(segments == 0) if self.holds_references(0) else 0
+        for _, position, first, stop in _list_parts(segments[:count], positions[:count]):
+            is_intact[first:stop] = self.verify_references(position, tile_ids[first:stop])
+        rows = np.flatnonzero(is_intact) if must_render else np.arange(count, len(tile_ids))
+        for start in range(0, len(rows), self.block_record_count):
+            block = rows[start : start + self.block_record_count]
+            parts = _list_parts(segments[block], positions[block])
+            is_intact[block] = self.read_tiles(tile_ids[block], parts)[1]
+        return is_intact
 
     def verify_references(self, position: int, tile_ids: IntArray) -> BoolArray:
         """Return which references from position on imply tile_ids. This renders no tile."""

@@ -7,6 +7,9 @@ from pathlib import Path
 from orbital_rebalancer.base.files import publish_file, remove_abandoned_files, sync_path
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 
+SCANNED_FILES_PER_REMOVAL = 64
+"""The directory gains a model with each version, so a removal lists only this many on average."""
+
 
 def list_obsolete_files(names: Iterable[str], retained: list[str]) -> list[str]:
     """Return those of names that no commit needs, given list_retained_files of any commit.
@@ -26,6 +29,9 @@ class TensorStore:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self._known_names: set[str] = set()
+        """Those of the last listing, and those that this object has written since."""
+        self._removals_until_scan = 0
 
     def get_path(self, name: str) -> Path:
         if not FILE_NAME_PATTERN.fullmatch(name):
@@ -50,9 +56,17 @@ class TensorStore:
             sync_path(self.directory.parent)
         for name, data in files.items():
             publish_file(self.get_path(name), [data])
+            self._known_names.add(name)
         sync_path(self.directory)
 
     def remove_obsolete_files(self, retained: list[str]) -> None:
-        remove_abandoned_files(self.directory)
-        for name in list_obsolete_files(self.list_files(), retained):
+        """The files that other objects have written may stay until a later call."""
+        if self._removals_until_scan:
+            self._removals_until_scan -= 1
+        else:
+            remove_abandoned_files(self.directory)
+            self._known_names = set(self.list_files())
+            self._removals_until_scan = len(self._known_names) // SCANNED_FILES_PER_REMOVAL
+        for name in list_obsolete_files(self._known_names, retained):
             (self.directory / name).unlink(missing_ok=True)
+            self._known_names.remove(name)

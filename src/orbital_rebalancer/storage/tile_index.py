@@ -1,6 +1,6 @@
 """Where a store's unreleased tiles are, as the journal's records define it."""
 
-from bisect import bisect_left, insort
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -48,7 +48,8 @@ class TileIndex:
     def __init__(self, initial_ranges: Ranges) -> None:
         self._initial_ranges = initial_ranges
         self.extents: list[Extent] = []
-        self.ranges = RangeSet.from_ranges([])
+        self._ranges: RangeSet | None = None
+        """None until its first use, which spares the replay of a journal its updates."""
         self.segments: dict[int, SegmentAdded] = {}
         """In the order of the journal. A segment stays until its file is known to be removed."""
         self.released_segments: set[int] = set()
@@ -61,6 +62,12 @@ class TileIndex:
         """The last SegmentSalvaged record of each source."""
         self.add_segment(SegmentAdded(0, 0, initial_ranges))
 
+    @property
+    def ranges(self) -> RangeSet:
+        if self._ranges is None:
+            self._ranges = RangeSet.from_ranges(extent[:2] for extent in self.extents)
+        return self._ranges
+
     def _add_tile_count(self, segment: int, tile_count: int) -> None:
         self._tile_counts[segment] += tile_count
         if self._tile_counts[segment]:
@@ -69,8 +76,6 @@ class TileIndex:
             self.released_segments.add(segment)
 
     def add_segment(self, record: SegmentAdded) -> None:
-        if subtract_ranges(added := merge_ranges(record.ranges), self.ranges) != added:
-            self.remove_tiles(added)
         extents: list[Extent] = []
         for first, stop, position in record.list_extents():
             if extents and extents[-1].stop == first and not record.positions:
@@ -78,8 +83,9 @@ class TileIndex:
             else:
                 extents.append(Extent(first, stop, record.segment, position, record.epoch))
         for extent in extents:
-            insort(self.extents, extent)
-        self.ranges = unite_ranges(self.ranges, added)
+            self.extents.insert(self._remove_extents(extent.first, extent.stop), extent)
+        if self._ranges is not None:
+            self._ranges = unite_ranges(self._ranges, record.ranges)
         self._add_tile_count(record.segment, count_tiles(record.ranges))
         if self.segments.pop(record.segment, None) and record.is_in_place:
             # build_records must also cover the tiles that only an earlier record has added.
@@ -99,21 +105,29 @@ class TileIndex:
 
     def remove_tiles(self, ranges: Ranges) -> None:
         for first, stop in ranges:
-            rows, kept = self._find_rows(first, stop), []
-            for extent in self.extents[rows]:
-                if extent.first < first:
-                    kept.append(extent.clip_tiles(extent.first, first))
-                if stop < extent.stop:
-                    kept.append(extent.clip_tiles(stop, extent.stop))
-                removed_count = min(stop, extent.stop) - max(first, extent.first)
-                self._add_tile_count(extent.segment, -removed_count)
-            self.extents[rows] = kept
-        self.ranges = exclude_ranges(self.ranges, ranges)
+            self._remove_extents(first, stop)
+        if self._ranges is not None:
+            self._ranges = exclude_ranges(self._ranges, ranges)
+
+    def _remove_extents(self, first: int, stop: int) -> int:
+        """Cut [first, stop) out of extents, and return the index of the gap."""
+        rows = self._find_rows(first, stop)
+        if not (extents := self.extents[rows]):
+            return int(rows.start)
+        for extent in extents:
+            self._add_tile_count(extent.segment, max(first, extent.first) - min(stop, extent.stop))
+        head, tail = extents[0], extents[-1]
+        before = [head.clip_tiles(head.first, first)] if head.first < first else []
+        after = [tail.clip_tiles(stop, tail.stop)] if stop < tail.stop else []
+        self.extents[rows] = before + after
+        return int(rows.start) + len(before)
 
     def _find_rows(self, first: int, stop: int) -> slice:
         """Return the indices of the extents that overlap [first, stop)."""
         index = bisect_left(self.extents, (first,))
         index -= index > 0 and first < self.extents[index - 1].stop
+        if index == len(self.extents) or stop <= self.extents[index].first:
+            return slice(index, index)
         return slice(index, bisect_left(self.extents, (stop,), index))
 
     def find_extents(self, first: int, stop: int) -> Iterator[Extent]:
@@ -128,6 +142,8 @@ class TileIndex:
 
     def list_extents(self, ranges: RangeSequence) -> list[Extent]:
         """Return the extents' parts inside ranges."""
+        if ranges is self._ranges:
+            return self.extents.copy()
         return [extent for bounds in ranges for extent in self.find_extents(*bounds)]
 
     def find_tile(self, tile_id: int) -> tuple[int, int]:

@@ -3,10 +3,10 @@
 import contextlib
 import errno
 import math
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from itertools import filterfalse
+from itertools import chain, filterfalse
+from operator import attrgetter
 
 import numpy as np
 
@@ -20,10 +20,10 @@ from orbital_rebalancer.base.ranges import (
     intersect_ranges,
     list_tile_ids,
     merge_ranges,
-    split_ranges,
     subtract_ranges,
     unite_ranges,
 )
+from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.records.history import (
     Deleted,
     DiskDamaged,
@@ -48,7 +48,7 @@ from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.journal import AccountCopy, Journal
 from orbital_rebalancer.storage.segment_files import SegmentFiles
-from orbital_rebalancer.storage.tile_index import Extent, TileIndex
+from orbital_rebalancer.storage.tile_index import TileIndex
 
 COMPACTION_EPOCH_COUNT = 256
 """It counts epochs, since a repeated epoch adds bytes, and must not change what a fault finds."""
@@ -550,24 +550,16 @@ class TileStore:
         Unless must_render, a reference is not compared with its pixels, which every read does.
         """
         present = self._files.list_segments()
-        candidates: Ranges = []
-        intact: Ranges = []
-        stored: dict[int, list[Extent]] = defaultdict(list)
-        for extent in self._index.list_extents(ranges):
-            if extent.segment in present and self._files.holds_references(extent.segment):
-                tile_ids = np.arange(extent.first, extent.stop)
-                is_intact = self._files.verify_references(extent.position, tile_ids)
-                (candidates if must_render else intact).extend(list_id_runs(tile_ids[is_intact]))
-            elif extent.segment in present:
-                stored[extent.segment].append(extent)
-        # In the order of the files, so that each one is opened once.
-        candidates += [extent[:2] for extents in stored.values() for extent in extents]
-        damaged = [
-            bounds
-            for block in split_ranges(candidates, self._files.block_record_count)
-            for bounds in self._read_verified(block)[1]
-        ]
-        return exclude_ranges(intact + candidates, damaged)
+        extents = [row for row in self._index.list_extents(ranges) if row.segment in present]
+        if not extents:
+            return RangeSet.from_ranges([])
+        extents.sort(key=attrgetter("segment", "position"))  # Each file is then opened once.
+        table = np.fromiter(chain.from_iterable(extents), np.int64).reshape(len(extents), -1)
+        firsts, stops, segments, positions, _ = table.T
+        tile_ids = expand_ranges(firsts, counts := stops - firsts)
+        locations = segments.repeat(counts), expand_ranges(positions, counts)
+        intact_ids = np.sort(tile_ids[self._files.verify_tiles(tile_ids, *locations, must_render)])
+        return RangeSet.from_columns(intact_ids, intact_ids + 1)
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""

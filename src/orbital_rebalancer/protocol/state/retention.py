@@ -58,7 +58,7 @@ def _select_intervals(ownership: Ownership, is_selected: BoolArray) -> IntArray:
 
 
 def list_intervals(ownership: Ownership, is_selected: BoolArray) -> Ranges:
-    return merge_ranges(map(tuple, _select_intervals(ownership, is_selected).tolist()))
+    return list(RangeSet.from_columns(*_select_intervals(ownership, is_selected).T))
 
 
 def _split_by_owner(ownership: Ownership, rows: IntArray) -> IntArray:
