@@ -111,6 +111,7 @@ def test_disk_estimate_is_just_above_the_size_of_the_run(tmp_path, policy):
     options = [*QUICK_OPTIONS, "--set", "data.tiles_per_satellite=6000", "--policy", policy]
     estimated_bytes = run_json_command("validate", *options)["estimated_disk_bytes"]
     run_json_command("run", *options, "--output", tmp_path)
+    estimated_bytes -= estimates.WRITE_AHEAD_LOG_BYTES  # A finished run has none.
     sizes = {path.stat().st_ino: path.stat().st_size for path in tmp_path.rglob("*")}
     assert 1 <= estimated_bytes / sum(sizes.values()) <= 1.5
 
@@ -239,3 +240,10 @@ def test_disk_estimate_omits_the_captures_after_the_horizon():
     stored_bytes = inputs.label_counts.sum() / 10 * inputs.dataset.spec.record_byte_count
     disk_bytes = estimates.estimate_disk_bytes(inputs, estimates.Workload(10, 0))
     assert 1 <= (disk_bytes - estimates.estimate_base_disk_bytes(inputs)) / stored_bytes <= 1.25
+
+
+def test_memory_estimate_counts_the_standby_coordinators():
+    """The built-in job with 16 of them peaked at 467 MiB."""
+    inputs = load_inputs(load_scenario(None, {"cluster.standby_count": 16}))
+    estimated_bytes = estimates.estimate_memory_bytes(inputs, estimates.Workload(16, 12_800))
+    assert estimated_bytes / 2**20 == pytest.approx(467, rel=0.2)

@@ -83,7 +83,9 @@ GROUND_DISK_COPY_COUNT = 2
 """In tensors/, and in the ground's temporary file."""
 
 DISK_BLOCK_BYTES = 4096
-BASE_DISK_BYTES = 2 * 2**20
+WRITE_AHEAD_LOG_BYTES = 8 * 2**20
+"""SQLite's, which is deleted when the run ends."""
+BASE_DISK_BYTES = 2 * 2**20 + WRITE_AHEAD_LOG_BYTES
 STORED_STATE_COUNT = 3
 """Optimizer states on disk while a round commits."""
 ALGORITHMS_WITHOUT_FACTORS = ("fedavg", "fedavgm", "fedprox", "fedadam", "scaffold")
@@ -237,6 +239,8 @@ def estimate_memory_bytes(
     )
     initial_bytes += workload.idle_satellite_count * IDLE_SATELLITE_MEMORY_BYTES[engine]
     initial_bytes += estimate_host_memory_bytes(inputs, workload)
+    if engine == "processes":  # A standby coordinator holds no state until it leads.
+        initial_bytes += inputs.scenario.cluster.standby_count * SATELLITE_MEMORY_BYTES[engine]
     transit_bytes = _estimate_transit_bytes(inputs, workload, engine, active_count)
     growth_bytes = _estimate_growth_bytes(active_count, workload.round_count, engine)
     return initial_bytes + transit_bytes + growth_bytes
