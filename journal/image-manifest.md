@@ -71,7 +71,7 @@ operation on it runs in chunks. The cache entry has the pixels after its record,
 the hash of the old encoding, because the job ids of older runs contain it. It was unchanged for the synthetic images, EuroSAT RGB and EuroSAT's 13 bands.
 
 In the test, 61 MB of resized images load under an emulated limit of 34 MB, and Python's allocations stay below that limit. No data set above a machine's real memory was loaded.
-An NPZ is still read whole, and the list of the images stays in memory.
+The list of the images stays in memory, and so did an NPZ until [a later fix](bugs/inputs-exhaust-memory.md).
 
 ## An image that is listed twice
 

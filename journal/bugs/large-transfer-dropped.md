@@ -35,7 +35,7 @@ The leader now tells them at once. A sender also stops waiting for a coordinator
 
 ## Cost
 The built-in job took 8.2 to 10.7 s before and 8.4 to 10.3 s after (three runs each, alternately, on three cores of a busy machine), with the same model.
-A relay that waits for its next hop still keeps what it reads meanwhile in memory, up to one epoch's traffic.
+A relay that waited for its next hop still kept what it read meanwhile in memory, until [a later fix](memory-of-tiles.md).
 
 ## Test
 `tests/end_to_end/runs/test_large_transfers.py` lowers the queue's limit to 2 MiB. Without the wait, the exchange and the restoration lose tiles.

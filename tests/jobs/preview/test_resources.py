@@ -247,3 +247,19 @@ def test_memory_estimate_counts_the_standby_coordinators():
     inputs = load_inputs(load_scenario(None, {"cluster.standby_count": 16}))
     estimated_bytes = estimates.estimate_memory_bytes(inputs, estimates.Workload(16, 12_800))
     assert estimated_bytes / 2**20 == pytest.approx(467, rel=0.2)
+
+
+@pytest.mark.processes
+def test_disk_estimate_of_fedbuff_counts_only_the_satellites_of_each_step():
+    settings = {
+        "training.algorithm": "fedbuff",
+        "training.buffer_size": 1,
+        "planner.policy": "none",
+    }
+    inputs = load_inputs(load_scenario(None, settings | {"training.horizon_s": 3000}))
+    workload = estimates.forecast_workload(inputs)
+    synchronous = workload._replace(plan_count=None)
+    assert workload.round_count <= workload.plan_count
+    assert estimates.estimate_disk_bytes(inputs, workload) < estimates.estimate_disk_bytes(
+        inputs, synchronous
+    )

@@ -106,6 +106,8 @@ LARGE_FLEET_EPOCH_COUNT = 16
 """A workload's forecast schedules only this many epochs of such a fleet. Further ones refine the
 mission time, which no estimate uses (journal/planning-time.md)."""
 FEDBUFF_EPOCH_COUNT = 1000
+FEDBUFF_PLANS_PER_UPDATE = 4
+"""A session stores about as much as this many parts of a synchronous round."""
 
 
 class Workload(NamedTuple):
@@ -118,6 +120,8 @@ class Workload(NamedTuple):
     idle_satellite_count: int = 0
     is_led_from_orbit: bool = False
     tile_load: TileLoad = TileLoad()
+    plan_count: float | None = None
+    """Summed over the satellites. None if each one that is not idle gets a plan in every round."""
 
     @property
     def ground_tile_count(self) -> float:
@@ -142,7 +146,12 @@ def forecast_workload(inputs: Inputs) -> Workload:
     def compute_workload() -> Workload:  # in a worker, so that the launcher's heap stays small
         if inputs.scenario.training.is_asynchronous:
             schedule = forecast_schedule(inputs, FEDBUFF_EPOCH_COUNT)
-            return Workload(schedule.step_count, MOVED_TILE_MARGIN * schedule.moved_tile_count)
+            moved_count = MOVED_TILE_MARGIN * schedule.moved_tile_count
+            session_count = max(schedule.update_count, schedule.epoch_count)
+            plan_count = FEDBUFF_PLANS_PER_UPDATE * session_count
+            if moved_count:  # A plan that moves tiles may go to the whole fleet.
+                plan_count = max(plan_count, inputs.world.satellite_count * schedule.step_count)
+            return Workload(schedule.step_count, moved_count, plan_count=plan_count)
         job = ForecastJob(
             inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
         )
@@ -201,6 +210,8 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     record_byte_count = inputs.dataset.spec.record_byte_count
     active_count = inputs.world.satellite_count - workload.idle_satellite_count
     round_count = workload.round_count + 2
+    if workload.plan_count is not None:
+        round_count = workload.plan_count / active_count + 2
     stored_count = workload.moved_tile_count - workload.ground_tile_count
     satellite_byte_count = (
         round_count * RECORD_BYTES_PER_SATELLITE_ROUND
