@@ -22,6 +22,7 @@ def build_epoch(end_s, missed=(0, 0), recovery_s=0, silent=(0, 0), lost_counts=(
         recovery_s=recovery_s,
         reported=~np.array(silent, bool),
         is_unavailable=np.array(silent, bool),
+        was_emptied=np.zeros(2, bool),
         is_missed=np.array(missed, bool),
         contributor_count=0 if has_failed else 2 - sum(missed),
         lost_tile_counts=np.array(lost_counts),
