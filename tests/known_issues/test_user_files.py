@@ -6,9 +6,7 @@ import sys
 import time
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
-from safetensors.numpy import save_file
 from support.commands import COMMAND, TIMEOUT_S
 from support.host_projects import start_hosts_with_file, wait_for_exit_statuses
 from support.known_issues import guard_setup, is_refused, mark_known_issue
@@ -18,36 +16,6 @@ from support.user_projects import ALGORITHM
 
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.recipes import build_recipe
-
-MAPPING_MODEL = """
-import torch
-
-class Classifier(torch.nn.Linear):
-    def __init__(self, class_count, band_count):
-        super().__init__(band_count * 16, class_count)
-        self.logit_scale = float(torch.load({path!r}, mmap=True))
-
-    def forward(self, images):
-        return self.logit_scale * super().forward(images.flatten(1))
-
-def build_model(class_count, band_count):
-    return Classifier(class_count, band_count)
-"""
-READING_ALGORITHM = """
-import os
-from safetensors import safe_open
-from orbital_rebalancer import Algorithm, ServerOptimizer
-from orbital_rebalancer.training.algorithms.fedavg import LocalSgd
-
-class ScaledStep(ServerOptimizer):
-    def compute_step(self, task):
-        if task.step_count == 5 and os.path.exists({path!r} + ".new"):
-            os.replace({path!r} + ".new", {path!r})  # The user edits the file during the job.
-        with safe_open({path!r}, framework="np") as file:
-            return file.get_tensor("scale") * task.change
-
-algorithm = Algorithm(LocalSgd, ScaledStep, dict(learning_rate=0.02))
-"""
 
 
 @guard_setup()
@@ -74,34 +42,6 @@ def is_edit_refused_or_ignored(directory, settings, edit_file):
         assert expected
     edit_file()
     return get_model_hash("resume", directory / "second", extension) in (None, expected)
-
-
-@pytest.mark.processes
-@mark_known_issue("torch.load with mmap=True maps the original of a file in input_files")
-def test_edit_of_a_mapped_checkpoint_is_refused_or_has_no_effect(tmp_path):
-    torch = pytest.importorskip("torch")
-    torch.save(torch.tensor(1.0), path := tmp_path / "scale.pt")
-    (tmp_path / "entry.py").write_text(MAPPING_MODEL.format(path=str(path)))
-    settings = {"input_files": [path.name], "training.model": "entry:build_model"}
-    assert is_edit_refused_or_ignored(
-        tmp_path, settings, lambda: torch.save(torch.tensor(4.0), path)
-    )
-
-
-@pytest.mark.processes
-@mark_known_issue("a reader that is imported by name before the redirection reads the original")
-def test_edit_during_a_run_is_refused_or_has_no_effect(tmp_path):
-    save_file({"scale": np.float32([1])}, path := tmp_path / "scale.safetensors")
-    (tmp_path / "entry.py").write_text(READING_ALGORITHM.format(path=str(path)))
-    settings = {"input_files": [path.name], "training.algorithm": "entry:algorithm"}
-    settings["training.horizon_s"] = 60
-    with guard_setup():
-        expected = run_project(tmp_path, "unchanged", settings)
-        assert expected
-        save_file({"scale": np.float32([0.1])}, f"{path}.new")
-        actual = run_project(tmp_path, "edited", settings)
-        assert not list(tmp_path.glob("*.new"))
-    assert actual in (None, expected)
 
 
 @pytest.mark.processes

@@ -41,7 +41,8 @@ from orbital_rebalancer.jobs.snapshot.stored_code import StoredCode
 from orbital_rebalancer.jobs.snapshot.stored_listing import StoredListing
 from orbital_rebalancer.runtime.processes.children import abort_process
 
-_SAFETENSORS_MODULES = (safetensors.__name__, "safetensors.numpy", "safetensors.torch")
+_PATH_KEYWORDS = frozenset({"path", "filename", "f"})
+"""The names that the wrapped readers give their first parameter."""
 _served_code: list[StoredCode] = []
 
 
@@ -84,6 +85,25 @@ def _replace_attribute(stack: ExitStack, owner: object, name: str, value: object
     setattr(owner, name, value)
 
 
+def _replace_function(stack: ExitStack, owner: object, name: str, function: object) -> None:
+    """Also replace it where the user's code or a library has already imported it by name.
+
+    A first start imports them before the hooks exist, and every later start after.
+    """
+    original = getattr(owner, name)
+    _replace_attribute(stack, owner, name, function)
+    excluded_packages = sys.stdlib_module_names | {__name__.partition(".")[0]}
+    for module_name, module in list(sys.modules.items()):
+        if (
+            isinstance(module, ModuleType)
+            and module_name.partition(".")[0] not in excluded_packages
+        ):
+            attributes = object.__getattribute__(module, "__dict__")  # loads no lazy module
+            for alias in [key for key, value in attributes.items() if value is original]:
+                stack.callback(attributes.__setitem__, alias, original)
+                attributes[alias] = function
+
+
 def _wrap_reader(
     code: StoredCode, function: Callable[..., Any], reads_content: bool = False
 ) -> Callable[..., Any]:
@@ -92,8 +112,9 @@ def _wrap_reader(
 
     @wraps(function, updated=())
     def call_function(*arguments: Any, **options: Any) -> Any:
-        if arguments and options.get("dir_fd") is None:
-            arguments = (redirect_path(arguments[0]), *arguments[1:])
+        if options.get("dir_fd") is None:
+            arguments = (*map(redirect_path, arguments[:1]), *arguments[1:])
+            options |= {name: redirect_path(options[name]) for name in _PATH_KEYWORDS & {*options}}
         return function(*arguments, **options)
 
     return call_function
@@ -102,7 +123,7 @@ def _wrap_reader(
 def _redirect_reader(
     stack: ExitStack, code: StoredCode, owner: object, name: str, reads_content: bool = False
 ) -> None:
-    _replace_attribute(stack, owner, name, _wrap_reader(code, getattr(owner, name), reads_content))
+    _replace_function(stack, owner, name, _wrap_reader(code, getattr(owner, name), reads_content))
 
 
 def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
@@ -113,7 +134,16 @@ def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
     def find_spec(
         _: type, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        return _correct_spec(code, name, find_original(name, path, target))
+        spec = _correct_spec(code, name, find_original(name, path, target))
+        if name == "torch" and spec and spec.loader and code.declared_names:
+            execute_module = spec.loader.exec_module
+
+            def execute_torch(module: ModuleType) -> None:
+                execute_module(module)
+                _hook_torch(stack, code, module)
+
+            _replace_attribute(stack, spec.loader, "exec_module", execute_torch)
+        return spec
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         return _compile_module(code, os.fspath(loader.path)) or get_original_code(loader, name)
@@ -126,7 +156,7 @@ def _hook_imports(stack: ExitStack, code: StoredCode) -> None:
 
     _replace_attribute(stack, PathFinder, "find_spec", classmethod(find_spec))
     _replace_attribute(stack, SourceFileLoader, "get_code", get_code)
-    _redirect_reader(stack, code, io, "open_code", reads_content=True)  # for runpy
+    _replace_attribute(stack, io, "open_code", _wrap_reader(code, io.open_code, True))  # for runpy
     for module in (builtins, io):
         _replace_attribute(stack, module, "open", open_file)
 
@@ -143,7 +173,7 @@ def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
     def get_data(loader: SourceFileLoader, path: str) -> bytes:  # for pkgutil.get_data
         return get_original_data(loader, code.redirect_to_intact_path(path))
 
-    _replace_attribute(stack, os, "scandir", scan_directory)
+    _replace_function(stack, os, "scandir", scan_directory)
     _replace_attribute(stack, SourceFileLoader, "get_data", get_data)
     for name in ("stat", "access", "listdir"):
         _redirect_reader(stack, code, os, name)
@@ -151,8 +181,21 @@ def _hook_declared_files(stack: ExitStack, code: StoredCode) -> None:
     _redirect_reader(stack, code, os.path, "lexists")
     _hook_pathlib_glob(stack, code)
     _redirect_reader(stack, code, numpy.lib._datasource, "open", reads_content=True)
-    for name in filter(sys.modules.__contains__, _SAFETENSORS_MODULES):
-        _redirect_reader(stack, code, sys.modules[name], "safe_open", reads_content=True)
+    _redirect_reader(stack, code, safetensors, "safe_open", reads_content=True)
+    if torch := sys.modules.get("torch"):
+        _hook_torch(stack, code, torch)
+
+
+def _hook_torch(stack: ExitStack, code: StoredCode, torch: ModuleType) -> None:
+    """torch.jit.load, and torch.load with mmap=True, open their files in native code."""
+    map_original = torch.UntypedStorage.from_file
+
+    def map_file(filename: str, shared: bool = False, nbytes: int = 0) -> Any:
+        path = filename if shared else code.redirect_to_intact_path(filename)  # shared may write
+        return map_original(path, shared, nbytes)
+
+    _replace_attribute(stack, torch.UntypedStorage, "from_file", staticmethod(map_file))
+    _redirect_reader(stack, code, torch.jit, "load", reads_content=True)
 
 
 def _hook_pathlib_glob(stack: ExitStack, code: StoredCode) -> None:
