@@ -253,7 +253,7 @@ def estimate_memory_bytes(
     if engine == "processes":  # A standby coordinator holds no state until it leads.
         initial_bytes += inputs.scenario.cluster.standby_count * SATELLITE_MEMORY_BYTES[engine]
     transit_bytes = _estimate_transit_bytes(inputs, workload, engine, active_count)
-    growth_bytes = _estimate_growth_bytes(active_count, workload.round_count, engine)
+    growth_bytes = _estimate_growth_bytes(active_count, workload, engine)
     return initial_bytes + transit_bytes + growth_bytes
 
 
@@ -286,11 +286,14 @@ def _estimate_transit_bytes(
     return math.ceil(min(workload.moved_tile_count * record_byte_count, max_bytes) + spool_bytes)
 
 
-def _estimate_growth_bytes(satellite_count: int, round_count: float, engine: Engine) -> int:
-    """Return what round_count rounds add to the memory (journal/bugs/memory-of-long-jobs.md)."""
+def _estimate_growth_bytes(satellite_count: int, workload: Workload, engine: Engine) -> int:
+    """Return what the rounds add to the memory (journal/bugs/memory-of-long-jobs.md)."""
+    round_count, plans_per_round = workload.round_count, float(satellite_count)
+    if workload.plan_count is not None:
+        plans_per_round = min(plans_per_round, workload.plan_count / max(round_count, 1))
     process_count = satellite_count if engine == "processes" else 1
     copied_bytes = SATELLITE_COPIED_BYTES * (1 - math.exp(-round_count / COPY_DECAY_ROUND_COUNT))
-    round_bytes = MEMORY_BYTES_PER_ROUND + satellite_count * MEMORY_BYTES_PER_SATELLITE_ROUND
+    round_bytes = MEMORY_BYTES_PER_ROUND + plans_per_round * MEMORY_BYTES_PER_SATELLITE_ROUND
     early_count = min(round_count, MAX_GROWTH_ROUND_COUNT)
     later_bytes = (round_count - early_count) * MEMORY_BYTES_PER_LATER_ROUND
     return math.ceil(process_count * copied_bytes + early_count * round_bytes + later_bytes)
