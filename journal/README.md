@@ -108,6 +108,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [tensor-streams](tensor-streams.md): Sending large tensors in pieces.
 - [sparse-plans](sparse-plans.md): Keeping plans, reports and log entries small.
 - [compaction](compaction.md): Bounding the log, etcd and the satellites' journals.
+- [long-moves](long-moves.md): Keeping epochs and `resume` flat while tiles move.
 - [etcd-append-path](etcd-append-path.md): Appending large entries to etcd.
 - [etcd-restart-rule](etcd-restart-rule.md): When an etcd member may restart from its directory.
 

@@ -25,6 +25,7 @@ reading every call that opens or maps a file. A new file needs a row.
 | `injector/camera-N` | A CRC | Each read | Yes |
 | The injector's copies of stores | As a store | Once restored | |
 | `snapshots/` | A signature, and the log's entry | Each read | The signature |
+| `snapshots/HistoryScanner` | A signature, and the length and the last bytes of each history file | Each read | Yes |
 | `shared_arrays/` | Comparison with the received bytes | When it is mapped, for one round | |
 | `scenario.toml` | The manifest's settings, and the log's limits | Each start | |
 | `run.json` | The job id in the manifest, and the run id in the log | Each start | |

@@ -87,6 +87,7 @@ A job with a fixed duration restores nothing after its horizon, and exits 4 if t
 | Damage | What is lost |
 |---|---|
 | A satellite's directory is emptied or replaced, even while it runs | The tiles that the directory lacks. The satellite reports them at its next plan. |
+| A segment is truncated in place | The tiles that it lacks. The satellite finds that when it uses the segment, or else in [a periodic scan](../long-moves.md#noticing-a-changed-file). |
 | Bytes of a tile change, or a read fails three times | The tiles that the changed bytes or the unreadable 4 KiB sectors touch. A sector holds the references of 512 initial tiles. They stay on the disk, are read again at every plan, and come back once they verify. |
 | A satellite's journal is corrupt, unreadable, truncated or deleted | No tile. A running satellite writes a new journal from memory. A restarted one identifies the tiles by their checksums at its next plan. |
 | A model in `tensors/` is deleted or damaged | Nothing, if `models/` or `model.safetensors` has an intact copy. A run copies it back when it writes its results. Damage in place also affects the hard link in `models/`. |

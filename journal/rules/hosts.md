@@ -221,6 +221,8 @@ Each host compacts its log every 256 epochs, in a separate process that the job 
 1,024 satellites do so more often, down to every 16 epochs. The process saves the state that follows from the log
 in `snapshots/`, so a start replays only the entries after that.
 
+The launcher also saves what it knows of the history there, so a start decodes only the events after that.
+
 A snapshot is only a cache. If it is absent or damaged, or belongs to another log or version of this package, the start replays
 the whole log instead. New stopping limits, such as a later horizon, also cost one whole replay.
 Snapshots are Python pickles, so `resume` only directories that you trust, as for their stored code.
