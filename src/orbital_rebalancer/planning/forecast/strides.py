@@ -234,7 +234,7 @@ def _route_moves(
     draft: RoundDraft,
     end_s: float,
 ) -> FlowPlan:
-    """Solve the flows until end_s, and keep what the links carry beside repetitions of draft."""
+    """Solve the flows until end_s, and keep what fits the stores, and the links beside draft."""
     redistributor, start_s, plan = planner.redistributor, snapshot.time_s, FlowPlan()
     solve_s = planner.strategy.charge_planning(snapshot.leader is not None)
     if end_s <= planner.strategy.charge_search(state, False) + solve_s:
@@ -253,9 +253,12 @@ def _route_moves(
     bits = LINK_SHARE * free_shares * open_s * links.rate_bps
     counts = np.rint(bits / (8 * planner.scenario.data.tile_bytes)).clip(0, 2**40).astype(np.int64)
     free_counts, routes = dict(zip(links.contact.tolist(), counts.tolist(), strict=True)), []
+    storable_counts = redistributor.count_free_tiles(snapshot).tolist()
     for route in sorted(plan.routes, key=lambda route: route.slot):
-        if count := min(route.tile_count, *(free_counts.get(row, 0) for row in route.contacts)):
+        link_counts = (free_counts.get(row, 0) for row in route.contacts)
+        if count := min(route.tile_count, storable_counts[route.target], *link_counts):
             routes.append(replace(route, tile_count=count))
+            storable_counts[route.target] -= count
             for contact in route.contacts:
                 free_counts[contact] -= count
     return replace(plan, routes=tuple(routes))
