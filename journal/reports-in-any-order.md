@@ -71,3 +71,10 @@ A first version made a new promise in every report. That delays the detection of
 | Now | 23 | 134 | 603 | 257 | 1,024 | 243.1 s |
 
 The rest is promised. A checkpoint is due after every round until round 100, each standby needs every sum, and the planner reads the accuracies from the renewals.
+
+## The other leads
+| Lead | Result |
+|---|---|
+| The ground uplinked a model for 809 s, although a satellite had it. | If a Grant reaches a checkpoint holder over one interval before the model could reach the planner's choice, that holder is the rescuer. A relay that has opened a Grant gets no model in that case. |
+| A late Grant starts a fork that can displace the committed one when both meet on one satellite. | A satellite that receives a leadership transfer first compares each fork with the other's renewal, and only then their samples. The model `roles` has the clause `abandoned_fork_yields`. |
+| A round that lacks one class is discarded. | Not changed. That a commit has every class of its plan is a promise, and the trial that relaxed it gained nothing in total. |

@@ -50,6 +50,7 @@ ABLATION_BOUNDS = {
     "old_disk": Bounds(4, plan_count=0, message_count=3, rescue_count=0),
     "rescuer_without_standbys": Bounds(4, plan_count=0, fault_count=0),
     "abandoned_fork_stops": Bounds(message_count=1, fault_count=0, rescue_count=0),
+    "abandoned_fork_yields": Bounds(2, plan_count=2, message_count=1, fault_count=0),
     "pooled_entries": Bounds(plan_count=4),
     "reordering_streak": Bounds(plan_count=4),
 }

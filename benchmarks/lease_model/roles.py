@@ -31,6 +31,7 @@ CLAUSES = {
     "rank_expiry": "an outranked leader waits for a renewal",
     "loser_keeps_state": "an outranked leader drops its state",
     "abandoned_fork_stops": "only ranks decide between forks that meet",
+    "abandoned_fork_yields": "only ranks decide between a leader's fork and one that it receives",
     "meter": "each fork limits the spending by its own chain",
 }
 """By name, the behaviour without the clause."""
@@ -86,6 +87,11 @@ class RoleState(NamedTuple):
 
 def extends(fork, prefix):
     return fork[: len(prefix)] == prefix
+
+
+def is_abandoned(node, other):
+    """Whether the renewal of other shows that the ground cannot commit the fork of node."""
+    return not extends(node.fork, other.fork[: other.delivered_count])
 
 
 class RoleModel:
@@ -235,6 +241,14 @@ class RoleModel:
             state = state._replace(has_lost_role=state.has_lost_role or has_leader_state)
             state = self.update_node(state, satellite, serial=max(node.serial, serial))
             is_kept = node.mode == LEADER and len(node.fork) >= len(content[1].fork)
+            if has_leader_state and is_abandoned(node, content[1]) != is_abandoned(
+                content[1], node
+            ):
+                is_live = is_abandoned(content[1], node)
+                if self.removed_clause != "abandoned_fork_yields":
+                    is_kept = is_live
+                elif is_kept != is_live:
+                    return Violation("a satellite keeps the fork that it knows to be abandoned")
             return state if is_kept else self.replace_node(state, satellite, content[1])
         if has_leader_state or (
             serial < node.serial and self.removed_clause != "ordered_dismissal"

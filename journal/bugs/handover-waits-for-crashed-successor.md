@@ -12,4 +12,4 @@ In `sparse`, leaders also handed over to the same crashed satellite twice in a r
 **Fix.** A transfer takes a detour only if that is at most 10 s later than the direct route. If the direct route fails, the satellite that has the state leads, as before, and
 its first plan treats the successor as silent. The job ends at 198 s instead of 3,081 s. It costs one more request to the router for a transfer that takes over 10 s.
 
-**Tests.** `test_leader_trains_on_if_its_successor_is_down` and `test_leader_plans_without_the_successor_that_it_could_not_reach` in `tests/protocol/orbit/test_heartbeats.py`.
+**Tests.** `tests/protocol/orbit/test_leader_replacement.py`.

@@ -17,7 +17,7 @@ CLAUSES = """
     loser_keeps_state abandoned_fork_stops meter named_checkpoint published_model uplink_fallback
     proof_of_life uplink_outlasts_timeout separate_sums separate_handoffs lease_entry
     repeated_entries pooled_entries newer_checkpoint reordering reordering_streak reordering_timeout
-    newest_heartbeat named_branch commit_reviews_watch heartbeat_per_fork
+    newest_heartbeat named_branch commit_reviews_watch heartbeat_per_fork abandoned_fork_yields
 """.split()  # noqa: SIM905
 
 

@@ -21,6 +21,10 @@ def list_holders(cluster):
     return [lease.holder for lease in leases if lease.holder is not None and not lease.is_rescue]
 
 
+def list_rescues_s(cluster):
+    return [lease.time_s for lease in list_records(cluster, Lease) if lease.is_rescue]
+
+
 def run_planned_job(job, faults=()):
     """Run job with the production planner, and check its history."""
     cluster = build_cluster(job, faults, job.planner)

@@ -2,25 +2,25 @@
 
 import pytest
 from support.orbit_jobs import (
-    ScriptedPlanner,
-    build_cluster,
     build_fault,
     build_mesh_job,
     get_violation_codes,
-    list_records,
     list_version_times_s,
     run_job,
     wrap_function,
     write_contacts,
 )
-from support.orbit_scripts import finish_job, list_parcels, list_successions, write_rows
+from support.orbit_scripts import (
+    list_parcels,
+    list_rescues_s,
+    write_rows,
+)
 from support.table_jobs import ORBIT_JOB, build_crosslink, build_mesh, build_pass, run_scenario
 
 from orbital_rebalancer.protocol.orbit.bundles import Heartbeat
 from orbital_rebalancer.protocol.orbit.heartbeats import add_heartbeat
 from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
 from orbital_rebalancer.records.lease_rules import MIN_HEARTBEAT_INTERVAL_S
-from orbital_rebalancer.records.log import Lease
 
 NO_MOVES = {"planner.policy": "none"}
 
@@ -30,10 +30,6 @@ def build_heartbeat(leader, time_s, chain, next_arrival_s=100.0):
     return Heartbeat(
         lease=1, leader=leader, next_arrival_s=next_arrival_s, branch=branch, time_s=time_s
     )
-
-
-def list_rescues_s(cluster):
-    return [lease.time_s for lease in list_records(cluster, Lease) if lease.is_rescue]
 
 
 def list_bundles(cluster, kind):
@@ -110,21 +106,6 @@ def test_late_report_of_a_crashed_leader_does_not_cost_another_probe(tmp_path):
     assert get_violation_codes(cluster) == set()
 
 
-@pytest.mark.simulated
-def test_leader_plans_without_the_successor_that_it_could_not_reach(tmp_path, monkeypatch):
-    job, snapshots = build_mesh_job(tmp_path, **NO_MOVES, **{"training.horizon_s": 40}), []
-    planner = ScriptedPlanner(job.planner, successors={2: 1})
-
-    @wrap_function(monkeypatch, planner, "schedule_epoch")
-    def record_snapshot(original, snapshot):
-        snapshots.append(snapshot)
-        return original(snapshot)
-
-    cluster = finish_job(build_cluster(job, [build_fault("crash", (1,), 9.1, 9000)], planner))
-    assert list_successions(cluster)[1][1] == "handover"
-    assert next(item for item in snapshots if item.follows_outage).silent[1]
-
-
 @pytest.mark.processes
 def test_ground_notices_the_crash_of_a_successor(tmp_path):
     first_group = [*build_mesh(range(4), 0, 660), build_pass(0, 1, 600, 660)]
@@ -136,14 +117,6 @@ def test_ground_notices_the_crash_of_a_successor(tmp_path):
     result = run_scenario(tmp_path, settings, contacts=contacts, faults=faults)
     assert result.summary["leader_change_count"] >= 1
     assert result.reached_target
-
-
-@pytest.mark.processes
-def test_leader_trains_on_if_its_successor_is_down(tmp_path):
-    contacts = [*build_mesh(range(4)), build_pass(0, 1), build_crosslink(0, 4, 40, 70)]
-    contacts += [*build_mesh(range(4, 12)), build_pass(1, 5, 60), build_crosslink(2, 6, 3000, 3200)]
-    settings, faults = ORBIT_JOB | {"training.horizon_s": 2000}, [(0, "crash", "sat4", 100)]
-    assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target
 
 
 @pytest.mark.processes

@@ -53,6 +53,13 @@ def _find_cut_off(
     return np.asarray(is_cut_off & (actual != actual[leader]))
 
 
+def _select_best_component(world: World, snapshot: PlannerInput, is_member: BoolArray) -> BoolArray:
+    """Return the best group of members that an orbit's contacts link, which would get the lease."""
+    labels = label_components(world, snapshot.time_s)
+    groups = (is_member & (labels == label) for label in np.unique(labels[is_member]))
+    return np.asarray(max(groups, key=lambda group: _rank_group(snapshot, group)))
+
+
 def _compute_uplink_bits(
     world: World, snapshot: PlannerInput, probe_s: float, groups: list[BoolArray]
 ) -> float:
@@ -130,12 +137,13 @@ def review_isolation(
     if last.first_review_s == math.inf:
         return replace(last, review_s=time_s + interval_s, first_review_s=time_s)
     # Nobody trains until the next Grant arrives, which goes to is_connected if the others are down.
-    groups = [is_connected, is_unreachable]
+    is_target = _select_best_component(world, snapshot, is_unreachable)
+    groups = [is_connected, is_target]
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     is_prompt = _compute_uplink_bits(world, without_suspects, span_s, groups) >= model_bits
     is_overdue = other_rank[0] > own_rank[0] and time_s >= last.first_review_s + MAX_DEFERRAL_S
     has_downlink = actual.downlink_bps[:, is_connected].any()
-    has_uplink = nominal.uplink_bps[1:, is_unreachable].any()
+    has_uplink = nominal.uplink_bps[1:, is_target].any()
     if not (has_downlink and has_uplink and (is_prompt or is_overdue)):
         return replace(last, review_s=time_s + FIRST_TIMEOUT_S / 2)
     connected, unreachable = (

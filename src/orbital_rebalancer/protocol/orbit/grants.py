@@ -120,10 +120,10 @@ class GrantSender:
             and not (committed.suspects[satellite] or satellite in state.suspects)
         ]
 
-    def plan_rescue(self) -> Effects[PlanResult]:
+    def plan_rescue(self, suspects: list[int]) -> Effects[PlanResult]:
         """Return the epoch that would grant a new lease now. Only its successor is used."""
         committed, time_s = self._log.committed, self._forwarder.time_s
-        is_suspect = np.isin(np.arange(len(committed.silent)), self._state.suspects)
+        is_suspect = np.isin(np.arange(len(committed.silent)), suspects)
         present = replace_fields(
             committed,
             epoch=self._log.journal.epoch,
@@ -138,24 +138,43 @@ class GrantSender:
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         return result
 
-    def prefer_checkpoint_holder(self, rescuer: int) -> Effects[int]:
-        """Return rescuer or, while rounds lose updates, a checkpoint holder connected to it.
+    def are_connected(self, source: int, destination: int) -> Effects[bool]:
+        time_s = self._forwarder.time_s
+        arrival_s = yield from self._forwarder.predict_arrival_s(source, destination, time_s)
+        return arrival_s <= time_s + MAX_CONNECTED_LATENCY_S
 
-        Each further bundle of a rescue may be lost too. A checkpoint holder needs only its Grant,
-        and the first of the list has passed the checkpoint to a station.
+    def prefer_checkpoint_holder(self, rescuer: int) -> Effects[int]:
+        """Return rescuer, or a checkpoint holder that can lead much sooner.
+
+        While rounds lose updates, one that is connected to rescuer is preferred too, since each
+        further bundle of a rescue may be lost. A checkpoint holder needs only its Grant, and the
+        first of the list has passed the checkpoint to a station.
         """
-        forwarder = self._forwarder
         for _, checkpoint_holder in (
             self.list_checkpoint_holders() if self._log.committed.loss_shares else ()
         ):
             if checkpoint_holder == rescuer:
                 break
-            arrival_s = yield from forwarder.predict_arrival_s(
-                checkpoint_holder, rescuer, forwarder.time_s
-            )
-            if arrival_s <= forwarder.time_s + MAX_CONNECTED_LATENCY_S:
+            if (yield from self.are_connected(checkpoint_holder, rescuer)):
                 return checkpoint_holder
-        return rescuer
+        sooner = yield from self._find_sooner_checkpoint_holder(rescuer)
+        return rescuer if sooner is None else sooner
+
+    def _find_sooner_checkpoint_holder(self, holder: int) -> Effects[int | None]:
+        """Return the one that a Grant reaches first, if holder would wait long for the model."""
+        forwarder, time_s = self._forwarder, self._forwarder.time_s
+        candidates = [satellite for _, satellite in self.list_checkpoint_holders()]
+        if not candidates or holder in candidates:
+            return None
+        weights = yield from self._log.server.publish_weights(self._log.committed.round_count)
+        supply = Supply(holder=holder, checkpoint_holders=candidates)
+        _, routing = yield from self._choose_source(supply, weights, set())
+        best, latest_s = None, routing.arrival_s - self._outbox.compute_interval_s()
+        for candidate in candidates if time_s < latest_s else ():
+            arrival_s = yield from forwarder.predict_arrival_s(forwarder.node, candidate, time_s)
+            if arrival_s < latest_s:
+                best, latest_s = candidate, arrival_s
+        return best
 
     def cancel_supply(self) -> None:
         """Each contact's first parcel stays, because a hop that has begun is debited at its end."""
@@ -192,6 +211,7 @@ class GrantSender:
             yield from self._ask_checkpoint_holder(state.supply, source[0], source[1])
         elif source and is_first:
             self._uplink_model(state.supply, weights, source[1])
+        state.supply.avoided_relays = tuple(sorted(avoided))
         state.avoided_relays = tuple(sorted(avoided | self._list_relays(routing)))
         yield from self._await_holder(arrival_s)
         if not state.supply.uplink:
@@ -202,15 +222,18 @@ class GrantSender:
         """Try the next source of the model, unless one is on its way.
 
         Until the holder has answered, any satellite with a Grant of the committed head replaces it.
+        The exception is one that would lead much later than the next rescuer could.
         """
         state, supply = self._state, self._state.supply
         is_current = supply and supply.is_needed and request.head_hash == self._log.head_hash
         if not (supply and is_current) or (supply.has_answered and request.holder != supply.holder):
             return ""
         if request.holder != supply.holder:
+            if (yield from self._find_sooner_checkpoint_holder(request.holder)) is not None:
+                return ""
             supply.holder, supply.end_s = request.holder, 0.0
         if not supply.has_answered:
-            state.avoided_relays = ()
+            state.avoided_relays = supply.avoided_relays
         state.leader, supply.has_answered = supply.holder, True
         state.suspects = [node for node in state.suspects if node != supply.holder]
         reason = ""
@@ -272,6 +295,7 @@ class GrantSender:
         if supply.holder in supply.checkpoint_holders:
             return supply.holder, Routing(arrival_s=time_s)
         request = self._build_request(self._build_grant(weights, has_model=True))
+        request = replace(request, destination=supply.holder)
         best, _ = yield from self._route_around(request, avoided)
         source = None
         latest_s = best.arrival_s + (1 - supply.asked_count) * self._outbox.compute_interval_s()

@@ -184,6 +184,7 @@ class LeaseManager:
             is_probe = not state.probes.keys().isdisjoint((parcel.bundle, parcel.key))
             if call.is_accepted and is_probe and not state.is_probed:
                 yield from self._note_probe_departure(call.target)
+            state.is_refused |= is_probe and call.is_sent and not call.is_accepted
             yield from forwarder.acknowledge_parcel(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
@@ -504,7 +505,8 @@ class LeaseManager:
             state.rescue_count += 1
             self._note_obstacle((yield from self._grants.send_grant(state.rescuer)))
         elif not state.is_probed:
-            yield from self._send_probe()
+            if not (yield from self._choose_rescuer_elsewhere()):
+                yield from self._send_probe()
         elif time_s < state.bundle_queue.reassembly_deadline_s or (
             has_answered and self._grants.is_uplinking
         ):
@@ -518,17 +520,37 @@ class LeaseManager:
         if time_s >= state.expiry_s:
             return False
         state.suspects = list(dict.fromkeys([*state.suspects, state.leader]))
-        schedule = (yield from self._grants.plan_rescue()).schedule
+        schedule = (yield from self._grants.plan_rescue(state.suspects)).schedule
         if schedule is None:
             state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
             return True
         if schedule.successor is None:
             return False
-        probation_s = yield from self._compute_probation_s()
-        state.probation_end_s = max(state.probation_end_s, time_s + probation_s)
-        state.expect_heartbeat(schedule.deadline_s)
-        state.rescuer = yield from self._grants.prefer_checkpoint_holder(schedule.successor)
+        yield from self._schedule_rescue(schedule.successor, schedule.deadline_s)
         return True
+
+    def _choose_rescuer_elsewhere(self) -> Effects[bool]:
+        """Return whether a group without the leader gets a rescuer, since no probe can leave.
+
+        The stations may be at fault, so this happens only once, and never ends the lease.
+        """
+        state = self._state
+        if not state.is_refused or state.suspects:
+            return False
+        schedule = (yield from self._grants.plan_rescue([state.leader])).schedule
+        if schedule is None or schedule.successor is None:
+            return False
+        if (yield from self._grants.are_connected(schedule.successor, state.leader)):
+            return False  # the probe could have gone that way
+        state.suspects = [state.leader]
+        yield from self._schedule_rescue(schedule.successor, schedule.deadline_s)
+        return True
+
+    def _schedule_rescue(self, rescuer: int, grant_s: float) -> Effects[None]:
+        state, probation_s = self._state, (yield from self._compute_probation_s())
+        state.probation_end_s = max(state.probation_end_s, self._forwarder.time_s + probation_s)
+        state.expect_heartbeat(grant_s)
+        state.rescuer = yield from self._grants.prefer_checkpoint_holder(rescuer)
 
     def _compute_probation_s(self) -> Effects[float]:
         """Return for how long the silent leader may still be heard before a rescuer reports.

@@ -16,6 +16,8 @@ class Supply(msgspec.Struct, kw_only=True):
     checkpoint_holders: list[int] = msgspec.field(name="keepers")
     """Those that have not been asked yet."""
     asked_count: int = 0
+    avoided_relays: tuple[int, ...] = ()
+    """Those that the Grant has avoided. Its answer clears only the others of suspicion."""
     has_answered: bool = False
     """Whether a ModelRequest has shown that holder runs."""
     is_needed: bool = True
@@ -43,6 +45,8 @@ class LeaseState(msgspec.Struct):
     """By bundle, the planned timeout of each unanswered probe. Before format 9, by parcel."""
     is_probed: bool = False
     """Whether one of probes has left."""
+    is_refused: bool = False
+    """Whether the first hop of one has failed, which the station or the satellite has caused."""
     heartbeats: list[Heartbeat] = []
     """See add_heartbeat."""
     is_stopping: bool = False
@@ -87,7 +91,7 @@ class LeaseState(msgspec.Struct):
     def expect_heartbeat(self, due_s: float) -> None:
         """A sign of life ends the probing, and any rescue whose Grant has not been sent."""
         self.due_s, self.probes, self.is_probed, self.rescuer = due_s, {}, False, None
-        self.probe_deadline_s = math.inf
+        self.probe_deadline_s, self.is_refused = math.inf, False
 
     def watch_leader(self, leader: int, due_s: float) -> None:
         self.leader = self.last_leader = leader

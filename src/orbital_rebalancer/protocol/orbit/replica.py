@@ -1,5 +1,6 @@
 """How entries and renewals change the fork that a leader or a standby holds."""
 
+from copy import copy
 from functools import lru_cache
 
 from msgspec.structs import replace
@@ -72,6 +73,11 @@ def apply_renewal(replica: Replica, renewal: LeaseRenewal) -> bool:
         return renewal.lease == replica.renewal.lease and renewal.epoch < replica.renewal.epoch
     replica.renewal, replica.tail = renewal, tail
     return True
+
+
+def is_abandoned(replica: Replica, other: Replica) -> bool:
+    """Whether the renewal of other shows that the ground can no longer commit replica's fork."""
+    return not apply_renewal(copy(replica), other.renewal)
 
 
 def encode_replica(replica: Replica) -> dict[str, bytes]:

@@ -52,6 +52,7 @@ from orbital_rebalancer.protocol.orbit.replica import (
     decode_replica,
     encode_replica,
     get_open_plan,
+    is_abandoned,
     list_replica_parts,
 )
 from orbital_rebalancer.protocol.orbit.standby_roles import Appointment
@@ -431,7 +432,7 @@ class OrbitRole:
             forwarder.post_bundle(ground, order, routing)
 
     def _open_as_leader(self, bundle: AnyBundle, leader_state: OrbitLeaderState) -> Effects[None]:
-        """A satellite stores one fork. A leadership transfer replaces a lesser or conceded one."""
+        """A satellite stores one fork. A transfer replaces an abandoned, lesser or conceded one."""
         assert self._replica is not None
         if isinstance(bundle, Resignation):
             leader_state.roles.accept_resignation(bundle.standby, bundle.appointment)
@@ -442,7 +443,9 @@ class OrbitRole:
                 yield from self._accept_grant(bundle)
         elif isinstance(bundle, Replication) and bundle.replica and bundle.downlink:
             is_lesser = self._replica.state.sample_count < bundle.replica.state.sample_count
-            if is_lesser or leader_state.conceded_epoch is not None:
+            is_lesser |= leader_state.conceded_epoch is not None
+            is_lesser &= not is_abandoned(bundle.replica, self._replica)
+            if is_lesser or is_abandoned(self._replica, bundle.replica):
                 yield from self._accept_replication(bundle)
 
     def _handle_renewal(self, renewal: LeaseRenewal) -> Effects[None]:
