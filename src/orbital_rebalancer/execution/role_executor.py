@@ -112,6 +112,8 @@ class RoleExecutor:
             match effect:
                 case calls.AskService():
                     self._send_reply(effect.request)
+                    if effect.task is not None:
+                        self._execute_effect(effects.RunInBackground(effect.task))
                     return
                 case calls.SendArrival():
                     self._send_payload(effect.target, effect.target, effect.arrival)

@@ -9,9 +9,12 @@ from support.orbit_jobs import (
     wrap_function,
 )
 
+from orbital_rebalancer.execution import satellite_executor
+from orbital_rebalancer.execution.in_process_loop import InProcessLoop
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leading import model_server
+from orbital_rebalancer.protocol.orbit import orbit_leader
 from orbital_rebalancer.records.history import Stepped
 from orbital_rebalancer.records.tensor_files import decode_tensors, encode_tensors
 
@@ -46,6 +49,27 @@ def list_payloads(cluster):
 
 def list_steps(cluster):
     return [event for event in cluster.events if isinstance(event, Stepped)]
+
+
+def test_background_tasks_leave_the_log_unchanged(job, planner, serial, monkeypatch):
+    @wrap_function(monkeypatch, InProcessLoop, "_execute_leader_effect")
+    def run_task(original, loop, effect):
+        if isinstance(effect, effects.RunInBackground):
+            effect.task()
+        return original(loop, effect)
+
+    @wrap_function(monkeypatch, orbit_leader, "Raw")
+    def count_packed_schedule(original, data):
+        packed_schedules.append(data)
+        return original(data)
+
+    cluster, packed_schedules = build_cluster(job, planner=planner), []
+    cluster.satellites[0].has_idle_time = True
+    monkeypatch.setitem(satellite_executor._EFFECT_HANDLERS, effects.SendHint, lambda *_: None)
+    while cluster.run_step():
+        cluster.satellites[0].run_idle_task()
+    assert packed_schedules
+    assert list_payloads(cluster) == list_payloads(serial)
 
 
 def alter_sum(hint):

@@ -5,6 +5,7 @@ router, which are pure functions of a request and the contact plan, and journals
 """
 
 import math
+from collections.abc import Callable
 
 import msgspec
 
@@ -220,6 +221,8 @@ class PlanResult(msgspec.Struct, frozen=True, tag=True):
     schedule: Schedule | None
     wall_s: float = 0.0
     reason: str = ""
+    packed_schedule: bytes = b""
+    """The result of encode_packed for schedule, if the service has planned in the background."""
 
 
 class JournalRequest(msgspec.Struct, frozen=True, tag=True):
@@ -285,6 +288,8 @@ class AskService(Effect, frozen=True):
     """Result: the time service's Answer."""
 
     request: Request
+    task: Callable[[], object] | None = None
+    """It only fills a cache, and may run while the node waits for the Answer."""
 
 
 class SendArrival(Effect, frozen=True):

@@ -2,9 +2,11 @@
 
 import math
 from dataclasses import replace as replace_fields
-from typing import NamedTuple
+from functools import cache
+from typing import NamedTuple, cast
 
 import numpy as np
+from msgspec import Raw
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
@@ -41,6 +43,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     PlanResult,
     Wake,
 )
+from orbital_rebalancer.protocol.orbit.entry_codec import compress_entry
 from orbital_rebalancer.protocol.orbit.leader_outbox import (
     MIN_TAKEOVER_DELAY_S,
     LeaderOutbox,
@@ -50,7 +53,9 @@ from orbital_rebalancer.protocol.orbit.leader_state import LeaseReturn, OrbitLea
 from orbital_rebalancer.protocol.orbit.repair import RunningEpoch, repair_round
 from orbital_rebalancer.protocol.orbit.replica import (
     append_entry,
+    append_plan,
     apply_renewal,
+    extend_replica,
     get_open_plan,
     has_epoch,
     list_open_plans,
@@ -65,7 +70,7 @@ from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.codec import encode, encode_packed
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.store import Account
 from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, encode_tensors
 
@@ -82,6 +87,11 @@ class RoleComponents(NamedTuple):
     member: SatelliteMachine
     forwarder: BundleForwarder
     server: ModelServer
+
+
+class EncodedPlan(NamedTuple):
+    plan: Plan
+    payload: bytes
 
 
 class OrbitLeader:
@@ -189,16 +199,14 @@ class OrbitLeader:
                 return False
         if successor is not None or time_s >= replica.renewal.expiry_s:
             return (yield from self._return_lease(None))
+        # Encoding a rewound plan again would change its hash if Plan has gained a field since.
+        entries = call.entries
         if plan is None or not is_rewound:
             result = yield from self._plan_epoch(call.epoch)
-            if not isinstance(result, Plan):
+            if not isinstance(result, EncodedPlan):
                 return (yield from self._return_lease(result))
-            plan, journaled = result, []
-        # Encoding a rewound plan again would change its hash if Plan has gained a field since.
-        entries, tag = (
-            call.entries if journaled else [encode_packed(plan)],
-            Tag(term, plan.epoch, 0),
-        )
+            plan, entries, journaled = result.plan, [result.payload], []
+        tag = Tag(term, plan.epoch, 0)
         try:
             leader_state.stop = yield from self._run_plan(plan, entries, tag, slot, journaled)
         except DivergenceError as error:
@@ -254,8 +262,9 @@ class OrbitLeader:
     def _append_record(self, record: Commit | Succession) -> Effects[None]:
         # See _begin_leadership: an entry of an earlier format must keep its hash.
         payload = (encode_packed if record.format_version >= 8 else encode)(record)
-        yield AskService(JournalRequest(payload))
-        append_entry(self._replica, payload)
+        get_entry = cache(lambda: (decode_entry(payload), compress_entry(payload)))
+        yield AskService(JournalRequest(payload), get_entry)
+        extend_replica(self._replica, *get_entry())
 
     def _close_open_plan(self) -> Effects[None]:
         """Charge a plan whose reports no leader has."""
@@ -302,7 +311,7 @@ class OrbitLeader:
             version_rounds=state.version_rounds,
         )
 
-    def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
+    def _plan_epoch(self, epoch: int) -> Effects[EncodedPlan | Stop]:
         replica, scenario, spending = self._replica, self._config.scenario, self._outbox.spending
         state = replace_fields(replica.state, epoch=epoch - 1)
         snapshot = replace(
@@ -329,18 +338,23 @@ class OrbitLeader:
             return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
-        standbys = self._leader_state.roles.select_standbys(schedule.standbys, snapshot.silent)
+        planned_standbys = schedule.standbys
+        standbys = self._leader_state.roles.select_standbys(planned_standbys, snapshot.silent)
         schedule = replace(schedule, standbys=standbys)
         standbys = yield from select_sustainable_standbys(
             self._config, self._forwarder, replica, self._leader_state.roles, schedule
         )
         schedule = replace(schedule, standbys=standbys)
-        return replace(
+        plan = replace(
             build_plan(state, schedule, result.wall_s),
             previous_hash=replica.head_hash,
             round=self._server.describe_round(schedule, scenario),
             delivered_epoch=replica.renewal.epoch,
         )
+        if result.packed_schedule and standbys == planned_standbys:
+            packed_plan = replace(plan, schedule=cast(Schedule, Raw(result.packed_schedule)))
+            return EncodedPlan(plan, encode_packed(packed_plan))
+        return EncodedPlan(plan, encode_packed(plan))
 
     def _correct_levels(self) -> CommittedState:
         """Return the state without the shortfalls. Their lag of one epoch allows planning ahead."""
@@ -376,7 +390,7 @@ class OrbitLeader:
         corrected = self._correct_levels()
         predicted = predict_commit(config.energy, corrected, plan)
         yield from self._outbox.report_progress(schedule, predicted.energy_wh)
-        append_entry(replica, payload)
+        append_plan(replica, plan, payload)
         takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
         leader_state.due_s, self.last_sum = schedule.deadline_s, b""
         leader_state.epoch_s = schedule.deadline_s - schedule.start_s
@@ -392,7 +406,10 @@ class OrbitLeader:
         next_snapshot = self._build_snapshot(next_state) if is_predictable else None
         ticks = build_ticks(tag, schedule, state.ledger.transfers)
         request = AttemptRequest(payload, *ticks, next_snapshot, self._outbox.posted_checkpoint)
-        answer: Confirmation = yield AskService(request)
+        get_parts = cache(
+            lambda: build_parts(plan, state, state.ledger.add_plan(plan), state.levels_wh)
+        )
+        answer: Confirmation = yield AskService(request, get_parts)
         if answer.may_have_started:
             return None
         started_clock_s = config.read_clock_s() - answer.elapsed_wall_s
@@ -403,8 +420,7 @@ class OrbitLeader:
         round_header = self._server.build_round_header(schedule, config.scenario)
         lease = build_lease_header(plan, state, takeovers_s, self._member.earlier_deadline_s)
         header = replace(build_header(*ids, plan, state, slot, round_header), lease=lease)
-        ledger = state.ledger.add_plan(plan)
-        parts = build_parts(plan, state, ledger, state.levels_wh)
+        parts = get_parts()
         outcome = EpochOutcome(corrected, config.energy, predicted)
         outcome.plans.append(plan)
         yield from publish_plan(self._server, tag, plan, header, parts)
@@ -444,11 +460,14 @@ class OrbitLeader:
         return ("diverged", DIVERGENCE_REASON.format(diverged_count)) if diverged_count else None
 
     def _fill_caches(self, tag: Tag, predicted: Commit) -> Effects[None]:
-        """Use the round for the standbys' steps, and for packing the arrays of the commit."""
+        """Use the round for the standbys' steps, and for the arrays of the plan and the commit."""
         for standby, bundle in self._outbox.posted_steps.items():
             content = bundle.parent_hash, bundle.entries, bundle.tensors
             yield SendHint(standby, StepHint(tag, self._satellite, self._time_s, *content))
-        yield RunInBackground(lambda: decode_log_record(encode_packed(predicted)))
+        replica = self._replica
+        yield RunInBackground(
+            lambda: (get_open_plan(replica), decode_log_record(encode_packed(predicted)))
+        )
 
     def _compare_competing_plans(self, outcome: EpochOutcome, sample_count: int) -> Verdict | None:
         """Forks that meet starve each other. sample_count never falls, so one of them stays."""

@@ -1,5 +1,6 @@
 """How entries and renewals change the fork that a leader or a standby holds."""
 
+import hashlib
 from copy import copy
 from functools import lru_cache
 
@@ -43,15 +44,21 @@ def has_epoch(replica: Replica, epoch: int) -> bool:
 
 def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     """Extend replica by the entry in payload, and return it."""
-    return _extend_replica(replica, decode_entry(payload), compress_entry(payload))
+    return extend_replica(replica, decode_entry(payload), compress_entry(payload))
+
+
+def append_plan(replica: Replica, plan: Plan, payload: bytes) -> None:
+    """Like append_entry, without decoding payload, which has plan."""
+    entry = ChainEntry(plan, hashlib.sha256(payload).digest())
+    extend_replica(replica, entry, compress_entry(payload))
 
 
 def append_compressed_entry(replica: Replica, data: bytes) -> LogRecord:
     """Like append_entry, for the result of compress_entry."""
-    return _extend_replica(replica, decode_compressed_entry(data), data)
+    return extend_replica(replica, decode_compressed_entry(data), data)
 
 
-def _extend_replica(replica: Replica, entry: ChainEntry, data: bytes) -> LogRecord:
+def extend_replica(replica: Replica, entry: ChainEntry, data: bytes) -> LogRecord:
     record, digest = entry
     assert isinstance(record, Plan | Commit | Succession), "satellites write no other entries"
     assert record.previous_hash == replica.head_hash, "the entry does not extend the replica"

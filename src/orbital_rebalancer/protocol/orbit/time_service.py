@@ -16,6 +16,7 @@ from functools import partial
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.spending import EnergyBudgetError
@@ -47,11 +48,11 @@ from orbital_rebalancer.protocol.orbit.hop_forecast import (
 )
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy, Transmission
-from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.codec import build_decoder, encode, encode_packed
 from orbital_rebalancer.records.facts import BatchedHop, Charge, ChargedLoad
 from orbital_rebalancer.records.log import Delivery, Plan
 from orbital_rebalancer.records.routes import RouteRequest
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 POLL_BATCH_SIZE = 64
 MAX_BATCH_HOP_COUNT = 32
@@ -59,6 +60,8 @@ MAX_BATCH_BYTES = 2**24
 """Of tensors. This process holds and sends a copy for each hop of a batch."""
 MIN_POLL_DELAY_S = 1.0
 """A satellite that failed outside the scenario is polled after this time, which then doubles."""
+
+_SCHEDULE_DECODER = build_decoder(Schedule)
 
 
 def _build_charge_key(parcel: Parcel, sender: int, time_s: float) -> str:
@@ -300,7 +303,7 @@ class TimeService:
             prepare_evaluation = self._log.server.prepare_evaluation
             yield effects.RunInBackground(partial(prepare_evaluation, request.checkpoint))
         if request.next_snapshot is not None:
-            yield effects.RunInBackground(partial(self._prepare_plan, request.next_snapshot))
+            yield effects.RunInBackground(partial(self._prepare_next_plan, request.next_snapshot))
 
     def _await_deadline(self) -> Effects[None]:
         if self._is_attempt_running:
@@ -335,6 +338,14 @@ class TimeService:
             except InfeasibleError as error:
                 self._prepared = key, calls.PlanResult(None, reason=str(error))
         return self._prepared[1]
+
+    def _prepare_next_plan(self, snapshot: PlannerInput) -> None:
+        """Also spare the leader the packing of the schedule, and this process its unpacking."""
+        result = self._prepare_plan(snapshot)
+        if result.schedule is not None and self._prepared is not None:
+            packed_schedule = encode_packed(result.schedule)
+            _SCHEDULE_DECODER.decode(packed_schedule)
+            self._prepared = self._prepared[0], replace(result, packed_schedule=packed_schedule)
 
     def _serve_request(self, request: calls.Request) -> Effects[calls.Answer]:
         if isinstance(request, RouteRequest):
