@@ -126,6 +126,26 @@ def test_batch_ends_where_a_satellite_lacks_the_energy(job, planner, monkeypatch
 
 
 @pytest.mark.simulated
+def test_relay_gets_the_omitted_data_if_the_batch_ends_there(job, planner, monkeypatch):
+    @wrap_function(monkeypatch, state_machine, "admit_loads")
+    def refuse_relayed_hop(original, energy, account, key, loads, time_s):
+        is_refused = key.startswith("send 0-") and 9 < time_s < 16
+        is_refused &= any(
+            other.startswith(f"receive {key.split()[1]}") for other in account.load_starts_s
+        )
+        return None if is_refused else original(energy, account, key, loads, time_s)
+
+    @wrap_function(monkeypatch, HopBatch, "_limit_hops")
+    def note_batch(original, batch, predictions):
+        batches.append(batch)
+        original(batch, predictions)
+
+    batches = []
+    assert_batches_change_nothing(job, planner)
+    assert len(set(batches)) < len(batches)
+
+
+@pytest.mark.simulated
 def test_budget_ends_at_the_same_hop(tmp_path, reference, planner):
     batch = max(list_batches(reference)[4:], key=lambda charge: len(charge.hops))
     job = build_chain_job(tmp_path, **{"training.energy_budget_wh": 1e6})

@@ -178,12 +178,16 @@ class PrepareHops(msgspec.Struct, frozen=True, tag=True):
 
     hops: list[tuple[BatchedHop, Arrival | None]]
     """A hop has no Arrival if the satellite is its sender."""
+    omitted_byte_counts: dict[int, int] = {}
+    """By index in hops, the size of the data that an Arrival lacks, since it is only relayed."""
 
 
 class PreparedHop(msgspec.Struct, frozen=True, array_like=True):
     status: Status
     sent_header: Parcel | None
     step_loads: tuple[ChargedLoad, ...]
+    lacks_data: bool
+    """Whether the parts after this hop would hold omitted data, and so cannot be saved."""
 
 
 class PreparedHops(msgspec.Struct, frozen=True, tag=True):

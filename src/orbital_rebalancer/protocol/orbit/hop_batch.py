@@ -57,7 +57,7 @@ def count_orderable_hops(hops: list[BatchedHop]) -> int:
 
 
 class HopBatch:
-    """Call prepare_hops, then limit_hops or is_prepared, append the Charge, and commit_hops."""
+    """The caller prepares the hops, sees to their Charge, and then calls commit_hops."""
 
     def __init__(self, hops: list[BatchedHop], call_satellites: CallSatellites) -> None:
         self.hops, self._call_satellites = hops, call_satellites
@@ -76,23 +76,50 @@ class HopBatch:
                 indices.setdefault(satellite, []).append(index)
         return dict(sorted(indices.items()))
 
-    def prepare_hops(self, is_inherited: bool = False) -> Effects[None]:
-        """is_inherited means that an earlier term has logged the hops, and may have run any."""
+    def prepare_predicted_hops(self, predictions: list[PredictedHop]) -> Effects[None]:
+        """Keep the hops that succeed, and that would have been the next events."""
+        yield from self._prepare_hops(is_inherited=False, omits_data=True)
+        self._limit_hops(predictions)
+        ends = ((own[-1], satellite) for satellite, own in self._list_hop_indices().items())
+        if any(self._results[end].lacks_data for end in ends):
+            yield from self._prepare_hops(is_inherited=False, omits_data=False)
+            self._limit_hops(predictions)
+
+    def prepare_inherited_hops(self) -> Effects[bool]:
+        """Return whether all hops, of which an earlier term may have run any, go as charged."""
+        yield from self._prepare_hops(is_inherited=True, omits_data=False)
+        for index, hop in enumerate(self.hops):
+            received = self._results.get((index, hop.target))
+            if not self._is_hop_prepared(index) or (received or hop).step_loads != hop.step_loads:
+                return False
+        return True
+
+    def _prepare_hops(self, is_inherited: bool, omits_data: bool) -> Effects[None]:
+        """With omits_data, a relay that forwards a parcel and keeps no copy gets only its size."""
         parcels = yield from self._read_parcels(is_inherited)
-        indices, arrivals = self._list_hop_indices(), {}
+        indices, arrivals, self._results = self._list_hop_indices(), {}, {}
+        arrival_indices: dict[tuple[int, str], int] = {}
+        omitted_indices = set()
         for index, hop in enumerate(self.hops):
             stored = parcels.pop((hop.source, hop.key), None)
             if stored and stored[0].route[:1] == (hop.contact,):
-                self._headers[index] = header = build_sent_header(stored[0], hop.source)
-                arrivals[index] = calls.Arrival(header, stored[1], hop.segments)
-                parcels[hop.target, hop.key] = build_forwarded_header(header, hop.time_s), stored[1]
+                parcel, data = stored
+                if omits_data and not parcel.is_kept:
+                    omitted_indices.add(arrival_indices.get((hop.source, hop.key)))
+                self._headers[index] = header = build_sent_header(parcel, hop.source)
+                arrivals[index] = calls.Arrival(header, data, hop.segments)
+                parcels[hop.target, hop.key] = build_forwarded_header(header, hop.time_s), data
+                arrival_indices[hop.target, hop.key] = index
         requests: dict[int, calls.BatchCall] = {}
         for satellite, own_indices in indices.items():
-            known_indices = takewhile(arrivals.__contains__, own_indices)
-            if ends := [(self.hops[index], arrivals[index]) for index in known_indices]:
-                requests[satellite] = calls.PrepareHops(
-                    [(hop, arrival if hop.target == satellite else None) for hop, arrival in ends]
-                )
+            request = calls.PrepareHops([])
+            for index in takewhile(arrivals.__contains__, own_indices):
+                hop, arrival = self.hops[index], arrivals[index]
+                if hop.target == satellite and index in omitted_indices:
+                    request.omitted_byte_counts[len(request.hops)] = len(arrival.data)
+                    arrival = replace(arrival, data=b"")
+                request.hops.append((hop, arrival if hop.target == satellite else None))
+                requests[satellite] = request
         for satellite, reply in (yield from self._call_satellites(requests)).items():
             if isinstance(reply, calls.PreparedHops):
                 keys = ((index, satellite) for index in indices[satellite])
@@ -127,16 +154,7 @@ class HopBatch:
                 return False
         return hop.target in self._saved or (index, hop.target) in self._results
 
-    def is_prepared(self) -> bool:
-        """Whether all inherited hops have succeeded as they were charged."""
-        for index, hop in enumerate(self.hops):
-            received = self._results.get((index, hop.target))
-            if not self._is_hop_prepared(index) or (received or hop).step_loads != hop.step_loads:
-                return False
-        return True
-
-    def limit_hops(self, predictions: list[PredictedHop]) -> None:
-        """Keep the hops that have succeeded, and that would have been the next events."""
+    def _limit_hops(self, predictions: list[PredictedHop]) -> None:
         due_times_s: dict[int, float] = {}
         hops = []
         for index, (hop, predicted) in enumerate(zip(self.hops, predictions, strict=False)):

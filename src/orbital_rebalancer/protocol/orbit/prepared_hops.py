@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.orbit import calls
@@ -53,10 +55,14 @@ class HopPreparation:
         last_key = build_hop_debit_key(last_hop.key, last_arrival is None, last_hop.time_s)
         is_repeat = self._base_account is not None and last_key in self._base_account.load_starts_s
         member = self._member.copy_without_camera()
-        for hop, arrival in call.hops:
+        placeholders = {index: bytes(count) for index, count in call.omitted_byte_counts.items()}
+        placeholder_ids = set(map(id, placeholders.values()))
+        for index, (hop, arrival) in enumerate(call.hops):
             if not (yield effects.AdvanceTime(hop.time_s)):
                 break
             self._begun_count += 1
+            if arrival is not None and index in placeholders:
+                arrival = replace(arrival, data=placeholders[index])
             self._role.attach_member(member, hop if is_repeat else None)
             output = _HopOutput(hop.time_s)
             for hop_call in _list_calls(hop, arrival):
@@ -67,7 +73,8 @@ class HopPreparation:
             assert status is not None
             self._outputs.append(output)
             step_loads = hop.step_loads if is_repeat and arrival else tuple(output.step_loads)
-            results.append(calls.PreparedHop(status, output.sent_header, step_loads))
+            lacks_data = not placeholder_ids.isdisjoint(map(id, output.parts.values()))
+            results.append(calls.PreparedHop(status, output.sent_header, step_loads, lacks_data))
         return calls.PreparedHops(results)
 
     def _collect_output(

@@ -440,8 +440,7 @@ class TimeService:
         if self._journal.charged_loads.get_loads(key):
             return False
         batch = HopBatch(hops, self._call_satellites)
-        yield from batch.prepare_hops()
-        batch.limit_hops(predictions)
+        yield from batch.prepare_predicted_hops(predictions)
         if not (hops := batch.hops):
             return False
         transmits = map(calls.build_transmit, hops)
@@ -510,11 +509,10 @@ class TimeService:
         if charge.time_s <= self._time_s:  # The hosts have passed a later fault boundary.
             return
         batch = HopBatch(list(charge.hops), self._call_satellites)
-        if down.isdisjoint(charge.map_debit_times_s()):
-            yield from batch.prepare_hops(is_inherited=True)
-            if batch.is_prepared() and (yield from batch.commit_hops()) is not None:
-                return
-        yield from self._abandon_batch(charge)
+        is_reachable = down.isdisjoint(charge.map_debit_times_s())
+        is_prepared = is_reachable and (yield from batch.prepare_inherited_hops())
+        if not is_prepared or (yield from batch.commit_hops()) is None:
+            yield from self._abandon_batch(charge)
 
     def _abandon_batch(self, charge: Charge) -> Effects[None]:
         """After a failure outside the scenario, the hops stay charged, and no term repeats them.
