@@ -7,8 +7,8 @@ import pytest
 
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.part_store import (
+    MANIFEST_FILE_RATIO,
     MAX_INLINE_BYTES,
-    MAX_MANIFEST_FILE_BYTES,
     PartStore,
 )
 
@@ -44,7 +44,7 @@ def test_disk_use_is_bounded():
     store = PartStore(disk)
     for number in range(100):
         store.save_parts(build_parts(number))
-    assert sum(map(len, disk.copy_files().values())) < 2 * MAX_MANIFEST_FILE_BYTES
+    assert sum(map(len, disk.copy_files().values())) < 2 * MANIFEST_FILE_RATIO * MAX_INLINE_BYTES
 
 
 def test_corrupt_parts_are_not_returned():

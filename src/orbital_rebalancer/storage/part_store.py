@@ -16,9 +16,11 @@ from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 from orbital_rebalancer.records.store import PART_PREFIX
 from orbital_rebalancer.storage.disk import Disk
 
-MAX_INLINE_BYTES = 2**17
-MAX_MANIFEST_FILE_BYTES = 2**20
-"""Or twice the file's first manifest, if that is more."""
+MAX_INLINE_BYTES = 2**19
+"""A larger part has a file of its own, which costs a save two more syncs."""
+MIN_MANIFEST_FILE_BYTES = 2**20
+MANIFEST_FILE_RATIO = 8
+"""A file is replaced beyond this multiple of its largest part, and twice its first manifest."""
 _MANIFEST_PREFIX = f"{PART_PREFIX}manifests-"
 _HEADER = struct.Struct("<QQ")
 
@@ -71,9 +73,15 @@ def _find_last_manifest(data: bytes) -> tuple[_Manifest | None, bool]:
 class _ManifestFile(NamedTuple):
     name: str
     byte_count: int
-    max_byte_count: int
+    first_byte_count: int
     inline: dict[str, bytes]
     """The inline parts as of its last manifest."""
+
+    @property
+    def is_full(self) -> bool:
+        largest_count = max(map(len, self.inline.values()), default=0)
+        limits = MIN_MANIFEST_FILE_BYTES, MANIFEST_FILE_RATIO * largest_count
+        return self.byte_count > max(*limits, 2 * self.first_byte_count)
 
 
 class PartStore:
@@ -161,7 +169,8 @@ class PartStore:
         if (
             file is not None
             and file.name in existing
-            and self._disk.stat_size(file.name) == file.byte_count <= file.max_byte_count
+            and self._disk.stat_size(file.name) == file.byte_count
+            and not file.is_full
         ):
             changed = {key: data for key, data in inline.items() if file.inline.get(key) != data}
             removed = sorted(file.inline.keys() - inline.keys())
@@ -174,8 +183,7 @@ class PartStore:
             number = int(names[-1].removeprefix(_MANIFEST_PREFIX)) + 1 if names else 0
             byte_count = self._append_frame(name := f"{_MANIFEST_PREFIX}{number:09d}", manifest)
             self._disk.sync_directory()
-            max_byte_count = max(MAX_MANIFEST_FILE_BYTES, 2 * byte_count)
-            file = _ManifestFile(name, byte_count, max_byte_count, inline)
+            file = _ManifestFile(name, byte_count, byte_count, inline)
         self._manifest_file = file
         return file.name
 
