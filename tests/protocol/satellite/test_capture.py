@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from support.capture_jobs import DURATION_S, TILE_COUNT, build_job, run_cluster
+from support.handoffs import DELIVERY_POLICY
 from support.orbit_jobs import (
     build_fault,
     get_violation_codes,
@@ -114,6 +115,24 @@ def test_captures_give_back_the_storage_of_missing_tiles(aggregator, monkeypatch
     assert any(len(commit.lost) for commit in commits)
     assert counts[:, 2].sum() == 12
     assert aggregator == "orbit" or not counts[1].any()  # Only the ground's plans restore tiles.
+
+
+@pytest.mark.simulated
+def test_received_tiles_do_not_take_the_storage_of_lost_captures(monkeypatch):
+    """The leader learns of the captures of sat3 only after it has moved tiles of sat1 there."""
+
+    @wrap_function(monkeypatch, SatelliteMachine, "_report_captures")
+    def report_captures(original, self, held, time_s):
+        is_withheld = time_s < {1: 45, 3: 100}.get(self._config.satellite, 0)
+        return None if is_withheld else original(self, held, time_s)
+
+    job = build_job(policy=DELIVERY_POLICY, capacity=12, has_archive=True)
+    cluster = run_cluster(job, [build_fault("wipe_disk", (3,), 35, 35)])
+    assert not get_violation_codes(cluster)
+    events = [event for event in cluster.events if type(event) is Stored]
+    stored_ids = list_tile_ids(merge_ranges(bounds for event in events for bounds in event.ranges))
+    reported = [bounds for _, report in list_reports(cluster) for bounds in report.tiles]
+    assert set(stored_ids.tolist()) == set(list_tile_ids(reported).tolist())
 
 
 @pytest.mark.simulated

@@ -483,7 +483,8 @@ class SatelliteMachine:
             config.tile_bits,
             config.record_byte_count,
             config.max_tile_count,
-            self._tiles.owned if config.camera else [],  # The leader lacks the newest captures.
+            # The leader lacks the newest captures, including those that are already lost.
+            self._add_lost_captures(self._tiles.owned) if config.camera else [],
         )
         reservations = [] if tag.attempt else self._list_earlier_reservations() + new_reservations
         return TileRelay(scope, reservations, planned_hops, buffer)
