@@ -25,6 +25,8 @@ from orbital_rebalancer.scenario.faults import (
 
 ROUNDING_TOLERANCE_S = 1e-6
 """A commit's time is a sum of durations, so it can precede a charged fault's end_s by this much."""
+MAX_MERGED_FAULT_COUNT = 32
+"""The future rows that FaultTimeline.merges covers."""
 _DISABLING_KINDS = {*PROCESS_FAULT_KINDS, *DISK_FAULT_KINDS}
 
 
@@ -70,6 +72,12 @@ def _get_activation_s(fault: Fault) -> float:
 
 def _is_ground_outage(fault: Fault) -> bool:
     return fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS
+
+
+def _stops_only_satellites(fault: Fault, satellite_count: int) -> bool:
+    has_other_target = fault.includes_coordinator or fault.roles
+    has_station = max(fault.targets, default=0) >= satellite_count
+    return fault.kind in ("crash", "pause") and not (has_other_target or has_station)
 
 
 def _has_ended(fault: Fault, time_s: float) -> bool:
@@ -262,25 +270,45 @@ class FaultSchedule:
     def build_timeline(self, satellite_count: int) -> FaultTimeline:
         """Describe the faults of all hosts' satellites at the last boundary."""
         boundary_s, recoveries_s = self.checkpoint.start_s, dict[int, float]()
-        times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
-        times_s += self._snapshot_times_s.values()
+        times_s = list(self._snapshot_times_s.values())
+        """The boundaries that cannot be merged."""
+        starts: list[tuple[float, float, tuple[int, ...]]] = []
+        """The others, each with its fault's end and targets."""
         ground_recovery_s, stations_s = 0.0, dict[int, float]()
         faults = list(self._active.values())
+        for count, index in enumerate(reversed(self._future_indices)):
+            row = self._rows[index]
+            if count == MAX_MERGED_FAULT_COUNT or not _stops_only_satellites(row, satellite_count):
+                times_s.append(_get_activation_s(row))
+                break
+            faults.append(row)
         if self._outages is not None and boundary_s < math.inf:
             faults += (fault for _, fault in self._outages.iterate_faults(boundary_s, boundary_s))
             times_s.append(self._outages.find_next_start_s(boundary_s))
         for fault in faults:
             firing_s = math.nextafter(fault.time_s, math.inf)
             end_s = max(fault.end_s, firing_s)
-            times_s += fault.time_s, firing_s, end_s
+            times_s.append(end_s)
+            if _stops_only_satellites(fault, satellite_count):
+                starts += ((time_s, end_s, fault.targets) for time_s in (fault.time_s, firing_s))
+            else:
+                times_s += fault.time_s, firing_s
             if fault.time_s <= boundary_s and fault.kind in _DISABLING_KINDS:
                 for target in fault.targets:
                     ends_s = recoveries_s if target < satellite_count else stations_s
                     ends_s[target] = max(end_s, ends_s.get(target, 0.0))
                 if _is_ground_outage(fault):
                     ground_recovery_s = max(ground_recovery_s, end_s)
-        next_fault_s = min((time_s for time_s in times_s if time_s > boundary_s), default=math.inf)
-        return FaultTimeline(boundary_s, next_fault_s, recoveries_s, ground_recovery_s, stations_s)
+        required_s = min((time_s for time_s in times_s if time_s > boundary_s), default=math.inf)
+        starts = sorted(start for start in starts if boundary_s < start[0] < required_s)
+        next_fault_s, *later_times_s = *(start[0] for start in starts), required_s
+        merges, min_end_s = [], math.inf
+        for (_, end_s, targets), later_s in zip(starts, later_times_s, strict=True):
+            if later_s >= (min_end_s := min(min_end_s, end_s)):
+                break  # The time service must see each outage, since it polls at its end.
+            merges.append((targets, later_s))
+        recoveries = recoveries_s, ground_recovery_s, stations_s
+        return FaultTimeline(boundary_s, next_fault_s, *recoveries, merges)
 
     def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
         """A restarted host does not repeat faults, but keeps their targets down."""

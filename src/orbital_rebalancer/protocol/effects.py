@@ -254,6 +254,8 @@ class FaultTimeline(msgspec.Struct, frozen=True):
     """The same for the coordinator's crashes and pauses."""
     station_recoveries_s: dict[int, float] = {}
     """The same for each station's, by node."""
+    merges: list[tuple[tuple[int, ...], float]] = []
+    """(satellites, time of the following boundary) of the next boundaries that only stop those."""
 
 
 class ClusterState(NamedTuple):

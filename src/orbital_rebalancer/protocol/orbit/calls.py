@@ -210,6 +210,8 @@ class CommitHops(msgspec.Struct, frozen=True, tag=True):
 
 class PlanRequest(msgspec.Struct, frozen=True, tag=True):
     snapshot: PlannerInput
+    is_early: bool = False
+    """If so, it only fills a cache for the next request, and a Confirmation answers it at once."""
 
 
 class AmendmentRequest(msgspec.Struct, frozen=True, tag=True):

@@ -396,14 +396,15 @@ class OrbitLeader:
         leader_state.epoch_s = schedule.deadline_s - schedule.start_s
         leader_state.follows_outage, leader_state.predecessors = False, ()
         leader_state.follows_rescue = False
-        next_state = replace_fields(
-            state.apply_commit(plan, self._complete_commit(predicted)),
-            round_count=state.round_count + bool(len(schedule.training)),
-        )
         # Under a budget, the next snapshot depends on the size of this epoch's commit.
-        is_predictable = schedule.successor is None and not self._outbox.spending.has_budget
-        is_predictable &= not state.dead_links
-        next_snapshot = self._build_snapshot(next_state) if is_predictable else None
+        can_plan_early = schedule.successor is None and not self._outbox.spending.has_budget
+        next_snapshot = None
+        if can_plan_early and not state.dead_links:
+            next_state = state.apply_commit(plan, self._complete_commit(predicted))
+            round_count = state.round_count + bool(len(schedule.training))
+            next_snapshot = self._build_snapshot(
+                replace_fields(next_state, round_count=round_count)
+            )
         ticks = build_ticks(tag, schedule, state.ledger.transfers)
         request = AttemptRequest(payload, *ticks, next_snapshot, self._outbox.posted_checkpoint)
         get_parts = cache(
@@ -457,7 +458,13 @@ class OrbitLeader:
         yield from self._append_record(replace(commit, wall_s=wall_s))
         self._note_reports(outcome, shortfalls_wh)
         leader_state.verdict = self._compare_competing_plans(outcome, state.sample_count)
-        return ("diverged", DIVERGENCE_REASON.format(diverged_count)) if diverged_count else None
+        if diverged_count:
+            return "diverged", DIVERGENCE_REASON.format(diverged_count)
+        if can_plan_early:  # The service then plans while it runs the hops of this epoch.
+            snapshot = self._build_snapshot(replica.state)
+            if encode(snapshot) != encode(next_snapshot):
+                yield AskService(PlanRequest(snapshot, is_early=True))
+        return None
 
     def _fill_caches(self, tag: Tag, predicted: Commit) -> Effects[None]:
         """Use the round for the standbys' steps, and for the arrays of the plan and the commit."""

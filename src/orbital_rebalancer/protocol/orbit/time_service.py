@@ -139,7 +139,14 @@ class TimeService:
         self._journal.occupancy.discard_before(ready_s)
         self.manager.min_end_s = max(timeline.ground_recovery_s, self._find_counted_hops_end_s())
         self._statuses[self._ground] = self.manager.build_status()
-        return min(events + self._list_timers(timeline))
+        first, *others = sorted(events + self._list_timers(timeline))
+        if first[1] == FAULT and self.manager.is_leased:
+            # The stop of a satellite without a status changes no event, so it needs no boundary.
+            for satellites, later_s in timeline.merges:
+                if later_s > others[0][0] or not self._statuses.keys().isdisjoint(satellites):
+                    break
+                first = later_s, FAULT, 0, 0
+        return first
 
     def _list_timers(self, timeline: effects.FaultTimeline) -> list[Event]:
         """Return the events other than hops."""
@@ -350,6 +357,9 @@ class TimeService:
     def _serve_request(self, request: calls.Request) -> Effects[calls.Answer]:
         if isinstance(request, RouteRequest):
             return self._config.route_bundle(request)
+        if isinstance(request, calls.PlanRequest) and request.is_early:
+            yield effects.RunInBackground(partial(self._prepare_next_plan, request.snapshot))
+            return calls.Confirmation()
         if isinstance(request, calls.PlanRequest):
             yield effects.JoinBackground()
             return self._prepare_plan(request.snapshot)
