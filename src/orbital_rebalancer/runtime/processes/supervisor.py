@@ -92,6 +92,8 @@ class Supervisor:
         self._satellite_count = host.topology.satellite_count
         self._loop = asyncio.get_running_loop()
         self.children: dict[int, Child] = {}
+        self._exiting: dict[int, Child] = {}
+        """The killed satellites that have not been reaped."""
         self._tasks: dict[Task, Callable[[bytes | StopRun], None]] = {}
         self._coordinator_tokens: dict[int, int] = {}
         self._failures: dict[int, list[ProcessFailure]] = {}
@@ -150,6 +152,8 @@ class Supervisor:
             for node in endpoints
         ]
         for endpoint in endpoints:
+            if exiting := self._exiting.pop(endpoint, None):
+                exiting.kill()  # Its peers must find their old connections closed.
             set_parity(self._host.counters.transitions, endpoint, endpoint < self._satellite_count)
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint], self._start_epochs[endpoint] = child, self.epoch
@@ -166,10 +170,18 @@ class Supervisor:
         return partial(run_coordinator, self._host, slot, coordinator_id, is_first, is_fresh)
 
     def kill_child(self, endpoint: int) -> None:
-        """Kill the process of endpoint, if it has one, without restarting it."""
+        """Kill the process of endpoint, if it has one, without restarting it.
+
+        It then changes no file. An exit can take 0.3 s, so an idle satellite's is not awaited.
+        """
         if child := self.children.pop(endpoint, None):
             self._loop.remove_reader(child.control)
-            child.kill()
+            child.send_signal(signal.SIGKILL)
+            is_idle = self._host.counters.transitions[endpoint] % 2 == 0
+            if is_idle and endpoint < self._satellite_count and not self._lent_addresses:
+                self._exiting[endpoint] = child
+            else:
+                child.kill()
         if addresses := self._lent_addresses.pop(endpoint, None):
             _reopen_listeners(self._host.topology.listeners[endpoint], addresses)
 
@@ -180,6 +192,8 @@ class Supervisor:
         signal_exits(self.children.values())
         for endpoint in list(self.children):
             self.kill_child(endpoint)
+        while self._exiting:
+            self._exiting.popitem()[1].kill()
 
     def restart_child(self, endpoint: int, failure: ProcessFailure) -> None:
         """Replace a process after an unscheduled fault, or stop the run if it keeps failing."""
@@ -259,6 +273,10 @@ class Supervisor:
     def _poll_children(self) -> None:
         """Restart the processes that have ended. Watchdog times out unscheduled stops."""
         self._is_poll_scheduled = False
+        for endpoint, child in list(self._exiting.items()):
+            child.poll()
+            if child.exit_code is not None:
+                self._exiting.pop(endpoint).control.close()
         for endpoint, child in list(self.children.items()):
             was_stopped = child.is_stopped
             child.poll()

@@ -26,6 +26,8 @@ from orbital_rebalancer.runtime.processes.process_health import (
 )
 from orbital_rebalancer.runtime.processes.supervisor import Supervisor
 
+MAX_PINGS_PER_S = 1200
+"""A quiet host's pings delay the boundaries and hops that the whole job waits for."""
 _ANSWER_POLL_INTERVAL_S = 0.002
 
 
@@ -101,7 +103,7 @@ class Watchdog:
             self._continue_self_test(elapsed_s, is_complete=not pending)
             return
         self._is_self_testing, self.self_test_s = False, None
-        if self._quiet_s >= self._timeout_s / 3:
+        if self._quiet_s >= max(self._timeout_s / 3, len(self._counts) / MAX_PINGS_PER_S):
             self._quiet_s = 0.0
             self._send_probes(Probe("ping"), ~self._is_probed & (self._counts % 2 == 0))
 
