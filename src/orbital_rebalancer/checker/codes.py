@@ -36,7 +36,7 @@ CODE_MEANINGS = {
         ),
         "tile-lost": "A reopened store lacks tiles, and no damage explains that.",
         "unexplained-loss-report": (
-            "A commit marks tiles as lost that the satellite never owned or lacked."
+            "A commit marks tiles as lost that the satellite or the ground never owned or lacked."
         ),
         "final-store-incomplete": (
             "An owned tile is absent or corrupt at the end, without recorded damage."
@@ -140,7 +140,7 @@ CODE_MEANINGS = {
         "unreported-knowledge": "A leader used a fact that no delivered report had told it.",
     },
     "records": {
-        "history-malformed": "A line of the history is not a valid event.",
+        "history-malformed": "A line of the history is not a valid event, or fails its checksum.",
         "history-incomplete": "A history is absent or truncated, and no failure explains that.",
         "unlogged-plan": "A satellite acted on a plan that the log lacks.",
         "summary-mismatch": (
