@@ -77,6 +77,10 @@ class Sent(HistoryEvent, frozen=True, omit_defaults=True):
     """Epochs since the plan that reserved the hop."""
 
 
+def build_parcel_key(bundle: str, index: int, copy: int) -> str:
+    return f"{bundle}.{index}.{copy}" if copy else f"{bundle}.{index}"
+
+
 class ParcelSent(HistoryEvent, frozen=True):
     """Fragment index of the count fragments of a bundle used a contact, outside any plan.
 
@@ -98,6 +102,12 @@ class ParcelSent(HistoryEvent, frozen=True):
     byte_count: int
     tensor_byte_count: int
     """The real size, and the part of it that is charged as a tensor."""
+    copy: int = 0
+    """Distinguishes the copies of a fragment that take different routes."""
+
+    @property
+    def key(self) -> str:
+        return build_parcel_key(self.bundle, self.index, self.copy)
 
 
 class BundleReceived(HistoryEvent, frozen=True):
@@ -118,6 +128,8 @@ class LoadDebited(SatelliteEvent, frozen=True):
 
     key: str
     """For a parcel, "send BUNDLE.INDEX at TIME_S" or "receive BUNDLE.INDEX at TIME_S".
+
+    INDEX is followed by ".COPY" unless ParcelSent.copy is 0.
 
     "step EPOCH at TIME_S" for a standby's step.
     """

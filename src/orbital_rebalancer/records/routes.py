@@ -4,6 +4,45 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import FloatArray
 
+MIN_WAIT_S = 5.0
+"""A parcel that stays on a node for longer gives up the other routes that were open on arrival."""
+MAX_OUTAGE_DETOUR_S = 240.0
+"""A parcel tries a recorded outage, which may have ended, if avoiding it would take longer."""
+RECHARGE_S = 300.0
+"""A hop that one of its ends cannot afford now is assumed to be affordable after this time."""
+
+
+class FailureRecord(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """Until expiry_s, the link between two nodes is expected to have factor times its rate.
+
+    first <= second. If they are equal, the record covers every link to that satellite. A factor
+    of 1 replaces the record of an outage that has ended.
+    """
+
+    first: int
+    second: int
+    expiry_s: float
+    factor: float = 0.0
+    min_bits: float = 0.0
+    """If positive, an end lacked the energy for a parcel. Smaller ones than this are unaffected."""
+
+    @property
+    def is_outage(self) -> bool:
+        return not (self.factor or self.min_bits)
+
+
+class PlannedHop(msgspec.Struct, frozen=True, array_like=True):
+    """What the contact plan says about one hop of a route. Each station has its own node."""
+
+    source: int
+    target: int
+    open_s: float
+    """The start of the contact."""
+    end_s: float
+    """The expected end of the transmission."""
+    ready_s: float = 0.0
+    """If the route waits for a recorded outage of this hop, the record's expiry."""
+
 
 class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     """A bundle that waits at source from ready_s. The node satellite_count is the ground."""
@@ -22,6 +61,16 @@ class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     suspects: tuple[int, ...] = ()
     dead_links: tuple[tuple[int, int, float], ...] = ()
     """Sorted (lower node, higher node, time until which the link is expected to stay dead)."""
+    failures: tuple[FailureRecord, ...] = ()
+    expects_failures: bool = False
+    """If so, a route may arrive later in return for fewer relays after its first wait."""
+    shared_relays: tuple[int, ...] = ()
+    """With expects_failures, the relays of another copy. Each counts as several."""
+    may_ignore_outages: bool = True
+    """Whether a route may try the recorded outages, which may have ended, to save much time."""
+    allows_copies: bool = True
+    latest_s: float = float("inf")
+    """The search may ignore the routes that arrive later."""
 
 
 class Routing(msgspec.Struct, frozen=True, tag=True):
@@ -33,6 +82,12 @@ class Routing(msgspec.Struct, frozen=True, tag=True):
     """What the satellites spend on each route."""
     free_s: dict[int, float] = {}
     """RouteRequest.free_s with this bundle added."""
+    planned_hops: tuple[tuple[PlannedHop, ...], ...] = ()
+    """Of each route."""
+    failures: tuple[FailureRecord, ...] = ()
+    expects_failures: bool = False
+    allows_copies: bool = True
+    """These three are those of the request."""
 
     @property
     def energy_wh(self) -> float:

@@ -20,7 +20,7 @@ from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.arrays import CONTACT, HOP
 from orbital_rebalancer.records.history import StepRepeated
 from orbital_rebalancer.records.log import Commit
-from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.records.routes import FailureRecord, RouteRequest
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job, build_small_job
 
@@ -203,3 +203,34 @@ def test_route_avoids_a_dead_link_until_it_is_expected_back():
         for ready_s in (0.0, 60.0)
     ]
     assert hop_counts == [3, 1]
+
+
+def test_route_has_fewer_relays_after_a_wait_if_failures_are_expected():
+    chain = (0, 1, 50, 99), (1, 2, 0, 99), (2, 3, 0, 99), (3, GROUND, 0, 99)
+    world = build_world(*chain, (0, 4, 58, 99), (4, GROUND, 0, 99))
+    request = RouteRequest(0, GROUND, 0.0, 100.0)
+    cautious = replace(request, expects_failures=True)
+    paths = [
+        list_paths(world, route_bundle(world, item))
+        for item in (request, cautious, replace(cautious, shared_relays=(4,)))
+    ]
+    assert paths == [[[1, 2, 3, GROUND]], [[4, GROUND]], [[1, 2, 3, GROUND]]]
+
+
+@pytest.mark.parametrize(
+    ("record", "detour_s", "expected_path"),
+    [
+        (FailureRecord(1, 1, 120.0), 100, [2, GROUND]),
+        (FailureRecord(1, 1, 120.0), 5000, [1, GROUND]),
+        (FailureRecord(1, GROUND, 120.0, 0.01), 10, [2, GROUND]),
+        (FailureRecord(1, 1, 120.0, min_bits=50.0), 100, [2, GROUND]),
+        (FailureRecord(1, 1, 120.0, min_bits=500.0), 100, [1, GROUND]),
+    ],
+    ids=["outage", "outage_with_late_detour", "slow_link", "drained", "drained_for_larger"],
+)
+def test_route_follows_a_failure_record(record, detour_s, expected_path):
+    world = build_world(
+        (0, 1, 0, 110), (1, GROUND, 0, 110), (0, 2, 0, 9), (2, GROUND, detour_s, 9000)
+    )
+    routing = route_bundle(world, RouteRequest(0, GROUND, 0.0, 100.0, failures=(record,)))
+    assert list_paths(world, routing) == [expected_path]

@@ -54,7 +54,8 @@ def test_duplicate_report_is_not_applied_twice(job, monkeypatch):
     @wrap_function(monkeypatch, BundleForwarder, "post_bundle")
     def post_twice(original, self, destination, bundle, *arguments):
         for _ in range(1 + isinstance(bundle, Report)):
-            original(self, destination, bundle, *arguments)
+            name = original(self, destination, bundle, *arguments)
+        return name
 
     assert get_violation_codes(run_job(job)) == set()
     commit_any_report(monkeypatch)

@@ -73,8 +73,10 @@ def build_slow_uplink_job(directory, gateways, horizon_s):
 
 
 def test_silent_leader_keeps_its_rounds_if_it_is_heard_during_the_probation(job, monkeypatch):
+    """The partition ends after the rescuer's first round."""
+
     def list_committed_leaders():
-        cluster = run_job(job, [build_fault("partition", (0, 1), 15, 45)])
+        cluster = run_job(job, [build_fault("partition", (0, 1), 15, 49)])
         assert (list_holders(cluster), list_grantees(cluster)) == ([0], [0, 3])
         assert max(list_version_times_s(cluster)) > 100
         assert get_violation_codes(cluster) == set()

@@ -245,7 +245,7 @@ class History:
             if type(event) is LoadDebited:
                 debits.add((event.satellite, event.key.partition(" at ")[0]))
             if type(event) is ParcelSent and event.source < self._satellite_count:
-                satellite, key = event.source, f"send {event.bundle}.{event.index}"
+                satellite, key = event.source, f"send {event.key}"
             elif type(event) is StepRepeated:
                 satellite, key = event.satellite, f"step {event.epoch}"
             else:

@@ -26,7 +26,7 @@ def describe_parcel(parcel: ParcelSent) -> str:
 
 
 def _get_receive_load(parcel: ParcelSent) -> tuple[int, str, float, float]:
-    return parcel.target, f"receive {parcel.bundle}.{parcel.index}", *parcel.segments[0]
+    return parcel.target, f"receive {parcel.key}", *parcel.segments[0]
 
 
 @dataclass
@@ -79,7 +79,7 @@ class BundleCheck:
         }
         parcels = sorted(
             history.list_events(ParcelSent),
-            key=lambda parcel: (parcel.segments, parcel.contact, parcel.bundle, parcel.index),
+            key=lambda parcel: (parcel.segments, parcel.contact, parcel.key),
         )
         for previous, parcel in zip([None, *parcels], parcels, strict=False):
             if parcel != previous and self._check_shape(parcel):
@@ -97,7 +97,7 @@ class BundleCheck:
             bool(times_s)
             and all(earlier <= later for earlier, later in pairwise(times_s))
             and 0 <= parcel.index < parcel.count
-            and min(parcel.source, parcel.target, parcel.contact) >= 0
+            and min(parcel.source, parcel.target, parcel.contact, parcel.copy) >= 0
             and 0 <= parcel.tensor_byte_count <= parcel.byte_count
         )
         if not is_valid:

@@ -3,29 +3,39 @@
 import math
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.arrays import HOP, TRAINING
-from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.routes import (
+    MAX_OUTAGE_DETOUR_S,
+    MIN_WAIT_S,
+    RECHARGE_S,
+    FailureRecord,
+    PlannedHop,
+    RouteRequest,
+    Routing,
+)
 
 MAX_FRAGMENT_S = 30.0
 """A bundle that occupies a link for longer is cut, so that it can use several links and passes."""
 MAX_FRAGMENT_COUNT = 256
-RECHARGE_S = 300.0
-"""A hop that one of its ends cannot afford now is assumed to be affordable after this time."""
 SUSPECT_DELAY_S = 30.0
 """A suspect relays a bundle only if that is sooner even when it waits for this long."""
 STATION_DELAY_RATIO = 10
 """So does a station with one avoided contact. Each further one multiplies its wait by this."""
+RELAY_PENALTY_S = 6.0
+SHARED_RELAY_PENALTY_S = 50.0
+"""Added to a route's arrival for each relay after a wait. See RouteRequest.expects_failures."""
+EXPIRY_TOLERANCE_S = 1e-6
 FIRST_WINDOW_S = 60.0
 MAX_WINDOW_S = 2 * 86400.0
 DETOUR_ORBIT_COUNT = 2
@@ -47,6 +57,13 @@ class _Window(NamedTuple):
     rates_bps: FloatArray
     ends_s: FloatArray
     lights_s: FloatArray
+
+
+class _HopTimes(NamedTuple):
+    """For each contact of a _Window, when a parcel may first use it, and for how long."""
+
+    starts_s: FloatArray
+    durations_s: FloatArray
 
 
 @lru_cache(CACHED_WINDOW_COUNT)
@@ -72,7 +89,8 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     """Halve the fragments while they have no route, or wait over an orbit for longer contacts."""
     if not request.is_divisible:
         return _route_fragments(world, request, 1)
-    if not (first_route := find_route(world, request, 1.0, {})):
+    earliest = replace(_remove_outages(request), expects_failures=False)
+    if not (first_route := find_route(world, earliest, 1.0, {})):
         return Routing()
     rows = world.contacts.rows[[contact for contact, _ in first_route]]
     capacity_bits = ((rows["end_s"] - rows["start_s"]) * rows["rate_bps"]).min()
@@ -105,11 +123,21 @@ def _route_fragments(
     hops["end_s"] = bits / rows["rate_bps"]
     route_hops = (hops[first:stop] for first, stop in pairwise([0, *accumulate(map(len, routes))]))
     loads = (world.energy.build_loads(part, np.zeros(0, TRAINING)) for part in route_hops)
+    ready_s = np.zeros(len(rows))
+    for record in request.failures:
+        is_delayed = _select_delayed(record, rows, ends_s - hops["end_s"])
+        ready_s[is_delayed] = np.maximum(ready_s[is_delayed], record.expiry_s)
+    columns = rows["source"], rows["target"], rows["start_s"], ends_s, ready_s
+    planned_hops = map(PlannedHop, *(column.tolist() for column in columns))
     return Routing(
         tuple(tuple(contact for contact, _ in route) for route in routes),
         float((ends_s + rows["light_s"]).max()),
         tuple(map(sum_energy_wh, loads)),
         free_s,
+        tuple(tuple(islice(planned_hops, len(route))) for route in routes),
+        request.failures,
+        request.expects_failures,
+        request.allows_copies,
     )
 
 
@@ -163,13 +191,39 @@ def _uses_dead_link(world: World, route: Route, request: RouteRequest) -> bool:
     return any(tuple(sorted(ends)) in dead_links for ends in rows[["source", "target"]].tolist())
 
 
+def _remove_outages(request: RouteRequest) -> RouteRequest:
+    return replace(request, failures=tuple(item for item in request.failures if not item.is_outage))
+
+
+def _find_timely_route(
+    world: World, request: RouteRequest, bits: float, free_s: dict[int, float], min_end_s: float
+) -> Route:
+    """With may_ignore_outages, the route tries an outage at once instead of waiting for its end."""
+    bounds = SearchBounds(min_end_s=min_end_s)
+    route = find_route(world, request, bits, free_s, bounds)
+    if not (request.may_ignore_outages and any(item.is_outage for item in request.failures)):
+        return route
+    rows = world.contacts.rows[[contact for contact, _ in route]]
+    starts_s = np.array([end_s for _, end_s in route]) - bits / rows["rate_bps"]
+    others = [item for item in request.failures if not _select_delayed(item, rows, starts_s).any()]
+    if len(others) < len(request.failures):
+        request = replace(request, failures=tuple(others))
+        return _find_timely_route(world, request, bits, free_s, min_end_s)
+    latest_s = route[-1][1] - MAX_OUTAGE_DETOUR_S if route else math.inf
+    if latest_s > max(request.ready_s, min_end_s):
+        direct = find_route(world, _remove_outages(request), bits, free_s, bounds)
+        return direct if direct and direct[-1][1] < latest_s else route
+    return route
+
+
 def _choose_route(
     world: World, request: RouteRequest, bits: float, free_s: dict[int, float], min_end_s: float
 ) -> Route:
     """Prefer the stations without avoided contacts, since a whole station may have failed."""
-    route = find_route(world, request, bits, free_s, SearchBounds(min_end_s=min_end_s))
+    route = _find_timely_route(world, request, bits, free_s, min_end_s)
     if _uses_dead_link(world, route, request):  # It may be back, and the parcel does not wait.
-        route = find_route(world, request := replace(request, dead_links=()), bits, free_s)
+        request = replace(request, dead_links=())
+        route = _find_timely_route(world, request, bits, free_s, 0.0)
     if not request.avoided_contacts:
         return route
     failed = _list_stations(world, request.avoided_contacts)
@@ -204,17 +258,18 @@ def find_route(
     """Search growing windows, since distant contacts are slow to generate."""
     max_window_s, avoided_stations, min_end_s = bounds
     contacts, ground = world.contacts, world.satellite_count
-    window_s, limit_s = FIRST_WINDOW_S, math.inf
+    window_s, limit_s = FIRST_WINDOW_S, request.latest_s - request.ready_s
     if request.avoided_nodes and world.contacts.is_computed:
-        limit_s = DETOUR_ORBIT_COUNT * float(world.energy.period_s.max())
+        limit_s = min(limit_s, DETOUR_ORBIT_COUNT * float(world.energy.period_s.max()))
     while True:
         end_s = request.ready_s + window_s
         if end_s >= min(min_end_s, request.ready_s + min(max_window_s, limit_s)):
             window = _load_window(contacts, ground, request.ready_s, end_s, tuple(avoided_stations))
-            route = _search_contacts(world, request, bits, free_s, window)
+            hop_times = _compute_hop_times(world, request, bits, free_s, window)
+            route = _search_contacts(world, request, window, hop_times)
             is_last = end_s >= contacts.end_s or window_s >= min(max_window_s, limit_s)
             if is_last or (route and route[-1][1] <= end_s):
-                return route
+                return _reduce_relays(world, request, window, hop_times, route)
         window_s = min(3 * window_s, limit_s)
 
 
@@ -261,35 +316,131 @@ def _delay_contacts(
     return starts_s
 
 
-def _search_contacts(
+def _select_covered(record: FailureRecord, rows: RecordArray) -> BoolArray:
+    """Return which of the CONTACT rows record applies to."""
+    sources, targets = rows["source"], rows["target"]
+    if record.first == record.second:
+        return np.asarray(targets == record.first)
+    is_forward = (sources == record.first) & (targets == record.second)
+    return np.asarray(is_forward | ((sources == record.second) & (targets == record.first)))
+
+
+def _select_delayed(record: FailureRecord, rows: RecordArray, starts_s: FloatArray) -> BoolArray:
+    """Return which hops, on the CONTACT rows from starts_s, wait for the end of an outage."""
+    if not record.is_outage:
+        return np.zeros(len(rows), bool)
+    is_at_expiry = np.abs(starts_s - record.expiry_s) < EXPIRY_TOLERANCE_S
+    return np.asarray(_select_covered(record, rows) & is_at_expiry)
+
+
+def _apply_failures(
+    request: RouteRequest, bits: float, window: _Window, hop_times: _HopTimes, ground: int
+) -> None:
+    """Delay or lengthen the hops that request.failures cover."""
+    (starts_s, durations_s), rows = hop_times, window.rows
+    expiries_s = np.zeros(ground + 1)
+    for record in request.failures:
+        if bits < record.min_bits or record.expiry_s <= request.ready_s or record.factor == 1:
+            continue
+        if record.first == record.second:
+            expiries_s[record.first] = max(expiries_s[record.first], record.expiry_s)
+            continue
+        is_link = _select_covered(record, rows)
+        if record.factor:
+            durations_s[is_link] /= record.factor
+        else:
+            starts_s[is_link] = np.maximum(starts_s[is_link], record.expiry_s)
+    expiries_s[request.destination] = 0.0
+    np.maximum(starts_s, expiries_s[window.targets], out=starts_s)
+
+
+def _compute_hop_times(
     world: World, request: RouteRequest, bits: float, free_s: dict[int, float], window: _Window
-) -> Route:
-    """Relax the contacts of the nodes whose arrival has improved, until none has."""
-    indices, _, sources, targets, rates_bps, closings_s, lights_s = window
-    durations_s, destination = bits / rates_bps, request.destination
+) -> _HopTimes:
+    indices, durations_s = window.indices, bits / window.rates_bps
     starts_s = _delay_contacts(world, request, window, durations_s)
     for index, position in zip(free_s, indices.searchsorted(list(free_s)).tolist(), strict=True):
         if position < len(indices) and indices[position] == index:
             starts_s[position] = max(starts_s[position], free_s[index])
+    hop_times = _HopTimes(starts_s, durations_s)
+    if request.failures:
+        _apply_failures(request, bits, window, hop_times, world.satellite_count)
+    return hop_times
+
+
+def _reduce_relays(
+    world: World, request: RouteRequest, window: _Window, hop_times: _HopTimes, route: Route
+) -> Route:
+    """Return route, or one with a lower sum of its arrival and its relays' penalties.
+
+    A failed relay before the first wait costs nothing, since every other route is still open then.
+    """
+    if not (request.expects_failures and route):
+        return route
+    penalties_s = np.full(world.satellite_count + 1, RELAY_PENALTY_S)
+    penalties_s[list(request.shared_relays)] += SHARED_RELAY_PENALTY_S
+    penalties_s[request.destination] = 0.0
+
+    def compute_cost_s(candidate: Route) -> float:
+        later = [contact for contact, end_s in candidate if end_s > request.ready_s + MIN_WAIT_S]
+        relays = window.targets[window.indices.searchsorted(later)]
+        return candidate[-1][1] + float(penalties_s[relays].sum()) if candidate else math.inf
+
+    if compute_cost_s(route) == route[-1][1]:
+        return route
+    other = _search_contacts(world, request, window, hop_times, penalties_s)
+    return min(route, other, key=compute_cost_s)
+
+
+def _search_contacts(
+    world: World,
+    request: RouteRequest,
+    window: _Window,
+    hop_times: _HopTimes,
+    penalties_s: FloatArray | None = None,
+) -> Route:
+    """Relax the contacts of the nodes whose cost has improved, until none has.
+
+    A cost is the arrival, plus penalties_s of each node that is reached after MIN_WAIT_S. A lower
+    cost can then have a later arrival, so a hop follows its source as that was before its step.
+    """
+    indices, _, sources, targets, _, closings_s, lights_s = window
+    (starts_s, durations_s), destination = hop_times, request.destination
     arrivals_s = np.full(world.satellite_count + 1, np.inf)
     arrivals_s[request.source], parents = request.ready_s, np.full(len(arrivals_s), -1)
+    costs_s = arrivals_s if penalties_s is None else arrivals_s.copy()
+    steps = [(parents.copy(), arrivals_s.copy(), np.ones(len(arrivals_s), bool))]
     links = (sources == request.source).nonzero()[0]
     while True:
-        ends_s = np.maximum(arrivals_s[sources[links]], starts_s[links]) + durations_s[links]
-        times_s, nodes = ends_s + lights_s[links], targets[links]
-        is_better = times_s < np.minimum(arrivals_s[nodes], arrivals_s[destination])
+        senders, nodes = sources[links], targets[links]
+        ends_s = np.maximum(arrivals_s[senders], starts_s[links]) + durations_s[links]
+        new_costs_s = times_s = ends_s + lights_s[links]
+        if penalties_s is not None:
+            added_s = penalties_s[nodes] * (ends_s > request.ready_s + MIN_WAIT_S)
+            new_costs_s = times_s + added_s + (costs_s[senders] - arrivals_s[senders])
+        is_better = new_costs_s < np.minimum(costs_s[nodes], costs_s[destination])
         better = (is_better & (ends_s <= closings_s[links])).nonzero()[0]
         if not len(better):
             break
-        links, times_s, nodes = links[better], times_s[better], nodes[better]
-        np.minimum.at(arrivals_s, nodes, times_s)
-        parents[nodes], is_best = len(indices), times_s == arrivals_s[nodes]
+        links, new_costs_s, nodes = links[better], new_costs_s[better], nodes[better]
+        np.minimum.at(costs_s, nodes, new_costs_s)
+        parents[nodes], is_best = len(indices), new_costs_s == costs_s[nodes]
         np.minimum.at(parents, nodes[is_best], links[is_best])
         is_improved = np.zeros(len(arrivals_s), bool)
         is_improved[nodes] = True
+        if penalties_s is not None:
+            is_chosen = parents[nodes] == links
+            arrivals_s[nodes[is_chosen]] = times_s[better][is_chosen]
+            steps.append((parents.copy(), arrivals_s.copy(), is_improved))
         links = is_improved.take(sources).nonzero()[0]
     route, node = [], destination
-    while (link := parents[node]) >= 0:
-        route.append((int(indices[link]), float(arrivals_s[node] - lights_s[link])))
+    while parents[node] >= 0:
+        route.append(
+            (int(indices[link := parents[node]]), float(arrivals_s[node] - lights_s[link]))
+        )
+        if penalties_s is not None:
+            while not steps.pop()[2][node]:
+                pass
+            parents, arrivals_s, _ = steps[-1]
         node = sources[link]
     return route[::-1]

@@ -3,8 +3,8 @@
 import math
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import cast
 
-import msgspec
 from msgspec.structs import replace
 
 from orbital_rebalancer.protocol.effects import Effect, Effects, Record
@@ -19,6 +19,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     LeaseRenewal,
     Replication,
     Report,
+    Resignation,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     CHECKPOINT_HOLDER_COUNT,
@@ -30,48 +31,44 @@ from orbital_rebalancer.protocol.orbit.calls import (
     SendArrival,
     Transmit,
 )
+from orbital_rebalancer.protocol.orbit.failure_records import (
+    decode_failures,
+    encode_failures,
+    merge_failures,
+)
+from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue, ParcelOutbox
+from orbital_rebalancer.protocol.orbit.rerouting import (
+    MAX_FAILURE_COUNT,
+    build_failure_record,
+    delay_parcel,
+    get_arrival_s,
+)
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
-from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.routes import FailureRecord, RouteRequest, Routing
 from orbital_rebalancer.training.cost import compute_nominal_ratio
 
 HEADER_BYTES = 1024
 """Charged for a parcel's header, besides its route."""
 ROUTE_BYTES_PER_HOP = 5
-MAX_FAILURE_COUNT = 4
-"""A parcel is dropped after more failed hops. Its origin sends again what is still needed."""
-MAX_AVOIDED_NODE_COUNT = 32
-"""Detours around this many relays do not count as failures."""
-MAX_LEADERSHIP_TRANSFER_DETOUR_COUNT = 2
-"""A leadership transfer tries this many other last hops, since only one link may be down."""
-LEADERSHIP_TRANSFER_DETOUR_RATIO = 4
-"""Such a detour may take this multiple of the failed hop's duration for each of its hops."""
-RETRY_DELAY_S = 1.0
-RECHARGE_DELAY_S = 30.0
-"""A fragment that its sender cannot afford is tried again after this time."""
+COPY_COUNTS = {
+    "Heartbeat": 2,
+    "Notice": 2,
+    "Report": 4,
+    "Grant": 8,
+    "ModelRequest": 8,
+    "CheckpointOrder": 8,
+}
+"""By kind, the most copies of a bundle that exist at once. Nobody trains during the last three."""
+COPY_BUDGET_SHARE = 0.25
+"""New bundles get no copies once their origin knows this share of the budget to be spent."""
+MAX_GRANT_DELAY_S = 20.0
+"""A relay leads in place of the holder if a Grant with its model would be later by more."""
 MAX_INBOX_BUNDLE_COUNT = 16
 """Incomplete bundles that a node keeps. Some of their fragments may never come."""
 
 _FRAGMENT_DECODER = build_decoder(tuple[bytes, bytes])
-
-
-class BundleQueue(msgspec.Struct):
-    """The durable state of a BundleForwarder, without the parcels' data."""
-
-    clock_s: float = 0.0
-    outbox: list[Parcel] = []
-    inbox: list[Parcel] = []
-    """The fragments of incomplete bundles. ready_s is their arrival."""
-    bundle_count: int = 0
-    last_arrival: tuple[str, float] = ("", 0.0)
-    """A hop that a rewind repeats is not accepted twice."""
-    free_s: dict[int, float] = {}
-    """See RouteRequest."""
-    reassembly_deadline_s: float = 0.0
-    """After a fragment, further ones are expected for as long as its bundle has taken so far."""
-    failed_contacts: tuple[int, ...] = ()
-    """Parcel.avoided_contacts of the last renewal. Bundles to the ground avoid their stations."""
 
 
 class BundleForwarder:
@@ -87,6 +84,8 @@ class BundleForwarder:
         self.data = {
             parcel.key: parts[parcel.key] for parcel in bundle_queue.outbox + bundle_queue.inbox
         }
+        self.outbox = ParcelOutbox(node, self._ground, bundle_queue, self.data)
+        self._budget_wh = config.scenario.training.energy_budget_wh or math.inf
 
     @property
     def time_s(self) -> float:
@@ -106,13 +105,29 @@ class BundleForwarder:
         request = RouteRequest(self.node, destination, self.time_s, bits, free_s)
         if destination == self._ground:
             request = replace(request, avoided_contacts=self.bundle_queue.failed_contacts)
+        if not isinstance(bundle, Replication | Resignation | LeadershipTransferFailure):
+            request = self._add_known_failures(request, state)
         if state is None:
             return request
         spare_wh = state.levels_wh - self._energy.get_floors(state.time_s)
         suspects = tuple(state.suspects.nonzero()[0].tolist())
         is_checkpoint = destination == self._ground and bundle.tensors
         request = replace(request, suspects=suspects, dead_links=state.dead_links)
+        request = replace(
+            request, allows_copies=state.spent_wh < COPY_BUDGET_SHARE * self._budget_wh
+        )
         return replace(request, spare_wh=spare_wh if is_checkpoint else None)
+
+    def _add_known_failures(
+        self, request: RouteRequest, state: CommittedState | None
+    ) -> RouteRequest:
+        rates = state.slow_rates if state else ()
+        slow = [FailureRecord(*rate[:2], end_s, rate[2]) for rate, end_s in rates]
+        slow = [record for record in slow if record.first != record.second]
+        failures = merge_failures([*self.bundle_queue.failures, *slow], self.time_s)
+        expects_failures = any(record.is_outage for record in failures)
+        expects_failures |= state is not None and bool(state.dead_links)
+        return replace(request, failures=failures, expects_failures=expects_failures)
 
     def route_bundle(
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
@@ -131,16 +146,16 @@ class BundleForwarder:
         if state is not None:
             suspects = tuple(state.suspects.nonzero()[0].tolist())
             request = replace(request, suspects=suspects, dead_links=state.dead_links)
-        routing: Routing = yield AskService(request)
+        routing: Routing = yield AskService(self._add_known_failures(request, state))
         return routing.arrival_s
 
     def post_bundle(
         self, destination: int, bundle: Bundle, routing: Routing, depositary: int | None = None
-    ) -> None:
-        """Queue one parcel for each route of routing. Each has an equal part of the tensors."""
+    ) -> str:
+        """Queue an equal part of bundle for each route of routing. Return its name, or ""."""
         bundle_queue, count = self.bundle_queue, len(routing.routes)
         if count == 0:
-            return
+            return ""
         bundle_queue.bundle_count += 1
         bundle_queue.free_s = routing.free_s if bundle.tensors else bundle_queue.free_s
         name = f"{self.node}-{round(1000 * self.time_s)}-{bundle_queue.bundle_count}"
@@ -163,9 +178,29 @@ class BundleForwarder:
                 and (is_leadership_transfer or isinstance(bundle, Grant)),
                 former_leader=self.node if is_leadership_transfer and count > 1 else None,
                 depositary=depositary,
+                planned_hops=routing.planned_hops[index],
             )
-            bundle_queue.outbox.append(parcel)
-            self.data[parcel.key] = data
+            self._post_parcel(parcel, data, routing)
+        return name
+
+    def _post_parcel(self, parcel: Parcel, data: bytes, routing: Routing) -> None:
+        parcel = replace(parcel, failures=encode_failures(routing.failures))
+        if not routing.allows_copies:
+            parcel = replace(parcel, spare_copies=())
+        self.outbox.enqueue_parcel(self._allot_copies(parcel, data, routing.expects_failures), data)
+
+    def _allot_copies(self, parcel: Parcel, data: bytes, expects_failures: bool = False) -> Parcel:
+        """Let parcel be copied from now on, if this node expects failures.
+
+        Copies of a Grant with its model would each start a fork.
+        """
+        if parcel.spare_copies is not None or parcel.kind not in COPY_COUNTS or parcel.count > 1:
+            return parcel
+        expects_failures |= any(record.is_outage for record in self.bundle_queue.failures)
+        if not expects_failures or parcel.failure_count >= MAX_FAILURE_COUNT:
+            return parcel
+        count = 1 if _is_grant_with_model(parcel, data) else COPY_COUNTS[parcel.kind]
+        return replace(parcel, spare_copies=tuple(range(1, count)))
 
     def build_parcels(
         self, bundle: str, kind: str, count: int, fragments: dict[int, bytes], destination: int
@@ -181,17 +216,19 @@ class BundleForwarder:
     def route_parcels(self, parcels: list[Parcel], request: RouteRequest) -> Effects[Routing]:
         """Route the results of build_parcels one after another. request has the other fields."""
         total = Routing(arrival_s=0.0, free_s=self.bundle_queue.free_s)
+        request = self._add_known_failures(request, None)
         for parcel in parcels:
             routing = yield from self.route_request(
                 replace(request, bits=parcel.bits, free_s=total.free_s, is_divisible=False)
             )
             if not routing.routes:
                 return routing
-            total = Routing(
-                total.routes + routing.routes,
-                max(total.arrival_s, routing.arrival_s),
-                total.energies_wh + routing.energies_wh,
-                routing.free_s,
+            total = replace(
+                routing,
+                routes=total.routes + routing.routes,
+                arrival_s=max(total.arrival_s, routing.arrival_s),
+                energies_wh=total.energies_wh + routing.energies_wh,
+                planned_hops=total.planned_hops + routing.planned_hops,
             )
         return total
 
@@ -199,17 +236,18 @@ class BundleForwarder:
         self, parcels: list[Parcel], fragments: dict[int, bytes], routing: Routing, lease: int
     ) -> None:
         """Queue the results of build_parcels. routing is empty, or has a route for each."""
-        for parcel, route in zip(parcels, routing.routes, strict=False):
+        for parcel, route, hops in zip(parcels, routing.routes, routing.planned_hops, strict=False):
             if parcel.key not in self.data:
                 bits = parcel.bits + 8 * ROUTE_BYTES_PER_HOP * len(route)
                 parcel = replace(parcel, bits=bits, route=route, ready_s=self.time_s, lease=lease)
-                self.bundle_queue.outbox.append(parcel)
-                self.data[parcel.key] = fragments[parcel.index]
+                self._post_parcel(
+                    replace(parcel, planned_hops=hops), fragments[parcel.index], routing
+                )
                 self.bundle_queue.free_s = routing.free_s
 
     def find_parcel(self, key: str) -> Parcel | None:
         """Return None if a disk fault has removed the parcel from the outbox."""
-        return next((parcel for parcel in self.bundle_queue.outbox if parcel.key == key), None)
+        return self.outbox.find_parcel(key)
 
     def list_common_checkpoint_holders(self, parcel: Parcel) -> tuple[int, ...]:
         """Return parcel's checkpoint holders that have each received fragment of its bundle."""
@@ -247,6 +285,7 @@ class BundleForwarder:
                     parcel.count,
                     call.segments,
                     *sizes,
+                    parcel.copy,
                 )
             )
             if call.is_delivered:
@@ -258,13 +297,23 @@ class BundleForwarder:
         bundle_queue = self.bundle_queue
         if bundle_queue.last_arrival == (parcel.key, self.time_s) or parcel.key in self.data:
             return []
-        bundle_queue.last_arrival, self.data[parcel.key] = (parcel.key, self.time_s), data
+        bundle_queue.last_arrival = parcel.key, self.time_s
+        self.outbox.add_failures(carried := decode_failures(parcel.failures))
+        self.outbox.note_completed_hop(parcel)
+        self.outbox.note_committed_checkpoint(parcel.committed_checkpoint)
+        if (parcel.bundle, parcel.destination) in bundle_queue.delivered:
+            return []
         if parcel.destination != self.node:
-            bundle_queue.outbox.append(build_forwarded_header(parcel, self.time_s))
+            parcel = self._allot_copies(build_forwarded_header(parcel, self.time_s), data)
+            ignored = tuple(record for record in bundle_queue.failures if record not in carried)
+            if ignored and parcel.is_ground_traffic:
+                parcel = replace(parcel, failures=encode_failures(bundle_queue.failures))
+            self.outbox.enqueue_parcel(parcel, data, ignored)
             return []
         if parcel.kind not in BUNDLE_KINDS:
-            del self.data[parcel.key]
             return []
+        self.data[parcel.key] = data
+        self.outbox.note_delivery(parcel)
         if parcel.kind == "Notice":
             bundle_queue.failed_contacts = parcel.avoided_contacts
         bundle_queue.inbox.append(replace(parcel, ready_s=self.time_s))
@@ -288,30 +337,31 @@ class BundleForwarder:
     def acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
         """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
         bundle_queue = self.bundle_queue
+        record = None if call.is_accepted else build_failure_record(parcel, call, self.time_s)
+        self.outbox.add_failures([record] if record else [])
         if parcel.is_report_fragment and call.segments and not call.is_sent:
-            # It stays first in its queue, so that the oldest bundle gets all of the income.
-            delayed = replace(parcel, ready_s=self.time_s + RECHARGE_DELAY_S, pauses=())
-            bundle_queue.outbox[bundle_queue.outbox.index(parcel)] = delayed
+            rerouted = yield from self.outbox.build_rerouter().reroute_refused_fragment(parcel)
+            self.outbox.replace_parcel(parcel, [rerouted])
             return []
         data = self.data.pop(parcel.key)
         bundle_queue.outbox = list_remaining_parcels(
             bundle_queue.outbox, parcel, call.segments, self.time_s
         )
         if call.is_accepted:
+            self.outbox.note_completed_hop(parcel)
+            self.outbox.note_committed_checkpoint(call.committed_checkpoint)
+            if len(parcel.route) == 1:
+                self.outbox.note_delivery(parcel)
             return []
         may_open = parcel.confers_leadership and self.node != self._ground
-        may_retry, max_hop_s = parcel.failure_count < MAX_FAILURE_COUNT, math.inf
         has_last_hop_failed = call.is_sent and len(parcel.route) == 1
-        if parcel.is_leadership_transfer or (may_open and has_last_hop_failed):
-            # Nobody trains until it arrives, and the destination may be down.
-            may_retry &= parcel.is_leadership_transfer
-            may_retry &= len(parcel.avoided_contacts) < MAX_LEADERSHIP_TRANSFER_DETOUR_COUNT
-            max_hop_s = _compute_max_detour_hop_s(call)
-        if may_retry:
-            rerouted = yield from self._reroute_parcel(parcel, call, max_hop_s)
-            if rerouted is not None:
-                bundle_queue.outbox.append(rerouted)
-                self.data[parcel.key] = data
+        if parcel.is_leadership_transfer or not (may_open and has_last_hop_failed):
+            parcels = yield from self.outbox.build_rerouter().reroute_failed_parcel(
+                self._allot_copies(parcel, data), call, record
+            )
+            if parcels and not (may_open and _is_late_grant(parcel, parcels[0], data)):
+                for rerouted in parcels:
+                    self.outbox.enqueue_parcel(rerouted, data)
                 return []
         if parcel.former_leader is not None:
             return (
@@ -351,54 +401,6 @@ class BundleForwarder:
         self.post_bundle(former_leader, failure, (yield from self.route_request(request)))
         return []
 
-    def _reroute_parcel(
-        self, parcel: Parcel, call: Acknowledge, max_hop_s: float
-    ) -> Effects[Parcel | None]:
-        """Return parcel with a new route, unless that takes more than max_hop_s for each hop."""
-        nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
-        if call.is_sent and len(parcel.route) > 1:
-            nodes += (call.target,)
-            contacts += parcel.route[:1] if self.node == self._ground else ()
-        elif call.is_sent or (call.segments and call.target == self._ground):
-            contacts += parcel.route  # a relay that cannot afford a downlink may afford a detour
-        # Otherwise this node was down or lacked the energy, or the contact closed.
-        delay_s = 0.0 if call.is_sent else RETRY_DELAY_S * (4**parcel.failure_count - 1)
-        ready_s = self.time_s + delay_s
-        request = RouteRequest(
-            self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
-        )
-        routing: Routing = yield AskService(request)
-        may_suspect_link = self.node == self._ground or parcel.is_leadership_transfer
-        if not routing.routes and nodes != parcel.avoided_nodes and may_suspect_link:
-            nodes = parcel.avoided_nodes  # the station or the link may have failed, not the relay
-            if parcel.is_leadership_transfer:
-                contacts += parcel.route[:1]
-            request = replace(request, avoided_nodes=nodes, avoided_contacts=contacts)
-            routing = yield AskService(request)
-        if not routing.routes:
-            return None
-        if routing.arrival_s > ready_s + max_hop_s * len(routing.routes[0]):
-            return None
-        is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
-        is_detour |= parcel.is_report_fragment and not call.is_sent  # it may wait for many passes
-        return replace(
-            parcel,
-            route=routing.routes[0],
-            ready_s=ready_s,
-            pauses=(),
-            failure_count=parcel.failure_count + (not is_detour),
-            avoided_nodes=nodes,
-            avoided_contacts=contacts,
-        )
-
-
-def _sum_durations_s(segments: Segments) -> float:
-    return sum(end_s - start_s for start_s, end_s in segments)
-
-
-def _compute_max_detour_hop_s(call: Acknowledge) -> float:
-    return LEADERSHIP_TRANSFER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
-
 
 def build_sent_header(parcel: Parcel, sender: int) -> Parcel:
     """Return the header that crosses the link. It omits the parcel's progress at sender."""
@@ -407,12 +409,13 @@ def build_sent_header(parcel: Parcel, sender: int) -> Parcel:
         checkpoint_holders = list(dict.fromkeys((*copies, *parcel.checkpoint_holders)))
         del checkpoint_holders[CHECKPOINT_HOLDER_COUNT:-CHECKPOINT_HOLDER_COUNT]
         parcel = replace(parcel, checkpoint_holders=tuple(checkpoint_holders), depositary=None)
-    return replace(parcel, ready_s=0.0, pauses=())
+    return replace(parcel, ready_s=0.0, pauses=(), retry_count=0)
 
 
 def build_forwarded_header(parcel: Parcel, time_s: float) -> Parcel:
     """Return the header with which a relay queues parcel, which has arrived at time_s."""
-    return replace(parcel, route=parcel.route[1:], ready_s=time_s, pauses=())
+    parcel = replace(parcel, route=parcel.route[1:], planned_hops=parcel.planned_hops[1:])
+    return delay_parcel(parcel, time_s)
 
 
 def list_remaining_parcels(
@@ -436,6 +439,19 @@ def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float
     if sent.is_urgent and not waiting.is_urgent:
         return replace(waiting, pauses=(*waiting.pauses, *segments))
     return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
+
+
+def _is_grant_with_model(parcel: Parcel, data: bytes) -> bool:
+    if parcel.kind != "Grant" or parcel.count > 1:
+        return False
+    return cast("Grant", join_fragments([data])).has_model
+
+
+def _is_late_grant(parcel: Parcel, rerouted: Parcel, data: bytes) -> bool:
+    """A second retry counts as late."""
+    delay_s = get_arrival_s(rerouted) - get_arrival_s(parcel)
+    is_late = delay_s > MAX_GRANT_DELAY_S or rerouted.retry_count > 1
+    return is_late and _is_grant_with_model(parcel, data)
 
 
 def _get_head_hash(bundle: AnyBundle) -> bytes:

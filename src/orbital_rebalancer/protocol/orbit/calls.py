@@ -6,6 +6,7 @@ router, which are pure functions of a request and the contact plan, and journals
 
 import math
 from collections.abc import Callable
+from typing import Literal
 
 import msgspec
 
@@ -14,13 +15,21 @@ from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import Tick
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.facts import BatchedHop, ChargedLoad
-from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.history import build_parcel_key
+from orbital_rebalancer.records.routes import PlannedHop, RouteRequest, Routing
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 Segments = list[tuple[float, float]]
 """(start_s, end_s) of each uninterrupted part of a transmission."""
+FailureCause = Literal["", "closed", "refused", "timeout"]
+"""The contact closed, the receiver lacked the energy, or the link was too slow."""
 CHECKPOINT_HOLDER_COUNT = 3
 """This many satellites at each end of a checkpoint's route keep it."""
+
+
+def get_posting_time_ms(bundle: str) -> int:
+    """A bundle's name is ORIGIN-TIME_MS-COUNT. The empty name precedes all others."""
+    return int(bundle.split("-")[1]) if bundle else -1
 
 
 class Parcel(msgspec.Struct, frozen=True):
@@ -50,6 +59,30 @@ class Parcel(msgspec.Struct, frozen=True):
     """The origin of a leadership transfer of several parcels. It is notified if one is dropped."""
     depositary: int | None = None
     """Before a checkpoint's first hop, the neighbor to which its origin then sends a copy."""
+    planned_hops: tuple[PlannedHop, ...] = ()
+    """Of route. They follow from the contact plan. A parcel from before format 9 has none."""
+    failures: bytes = b""
+    """The encoded FailureRecords of its last node. The header's charge covers them."""
+    committed_checkpoint: str = ""
+    """See Acknowledge. It is set along with spare_copies, and is that of its last node."""
+    copy: int = 0
+    spare_copies: tuple[int, ...] | None = None
+    """The values of copy that this parcel may give out. None until a node expects failures."""
+    next_copy_s: float = 0.0
+    """It is not copied again before this time, at which its wait ends."""
+    detour_count: int = 0
+    retry_count: int = 0
+    """Of its next hop."""
+
+    @property
+    def awaits_recovery(self) -> bool:
+        """Whether ready_s is a backoff, which ends when another parcel has crossed its link."""
+        return self.retry_count > 0 or any(hop.ready_s for hop in self.planned_hops[:1])
+
+    @property
+    def is_ground_traffic(self) -> bool:
+        """Whether it is part of a lease's traffic with the ground, which outlasts an outage."""
+        return self.kind not in ("Replication", "Resignation", "HandoverFailure")
 
     @property
     def is_urgent(self) -> bool:
@@ -86,12 +119,11 @@ class Parcel(msgspec.Struct, frozen=True):
 
     @property
     def key(self) -> str:
-        return f"{self.bundle}.{self.index}"
+        return build_parcel_key(self.bundle, self.index, self.copy)
 
     def precedes_bundle(self, bundle: str) -> bool:
-        """Whether the origin of bundle posted this parcel at an earlier time."""
-        origin, time_ms, _ = map(int, bundle.split("-"))
-        return self.origin == origin and int(self.bundle.split("-")[1]) < time_ms
+        """Whether this parcel was posted at an earlier time than bundle."""
+        return get_posting_time_ms(self.bundle) < get_posting_time_ms(bundle)
 
 
 class Poll(msgspec.Struct, frozen=True, tag=True):
@@ -144,6 +176,10 @@ class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     is_accepted: bool
     committed_checkpoint: str = ""
     """From a station that has taken custody: the newest checkpoint that becomes a version."""
+    cause: FailureCause = ""
+    """Why a sent parcel was not accepted, unless target was silent."""
+    link_factor: float = 1.0
+    """After a timeout, the link's measured rate over its planned one."""
 
 
 class Status(msgspec.Struct, frozen=True, tag=True):

@@ -204,8 +204,7 @@ class GrantSender:
             energy_wh += source[1].energy_wh
         if reason := self._find_obstacle(source[1].arrival_s if source else arrival_s, energy_wh):
             return reason
-        self._post_grant(grant, routing)
-        name = state.bundle_queue.outbox[-1].bundle
+        name = self._post_grant(grant, routing)
         is_first = (committed.lease, state.rescue_count) == (1, 0)
         if source and source[0] is not None:
             yield from self._ask_checkpoint_holder(state.supply, source[0], source[1])
@@ -332,8 +331,7 @@ class GrantSender:
         self._forwarder.post_bundle(checkpoint_holder, order, order_routing)
 
     def _uplink_model(self, supply: Supply, weights: bytes, routing: Routing) -> None:
-        self._post_grant(self._build_grant(weights, has_model=True), routing)
-        supply.uplink = self._state.bundle_queue.outbox[-1].bundle
+        supply.uplink = self._post_grant(self._build_grant(weights, has_model=True), routing)
         supply.fragment_count, supply.end_s = len(routing.routes), routing.arrival_s
         self.fragments = {key: self._forwarder.data[key] for key in supply.list_fragment_keys()}
 
@@ -377,10 +375,11 @@ class GrantSender:
             suspects=tuple(state.suspects),
         )
 
-    def _post_grant(self, grant: Grant, routing: Routing) -> None:
+    def _post_grant(self, grant: Grant, routing: Routing) -> str:
         expiry_s = compute_expiry_s(self._config.energy, routing.arrival_s)
         renewal = replace(self._outbox.add_uplink(grant.renewal, routing), expiry_s=expiry_s)
-        self._forwarder.post_bundle(self._state.leader, replace(grant, renewal=renewal), routing)
+        grant = replace(grant, renewal=renewal)
+        return self._forwarder.post_bundle(self._state.leader, grant, routing)
 
     def _list_avoided(self) -> set[int]:
         return {*self._state.avoided_relays, *self._state.suspects}

@@ -12,7 +12,7 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.leading.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import COPY_COUNTS, BundleForwarder
 from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
     Heartbeat,
@@ -346,6 +346,15 @@ class LeaderOutbox:
         last_arrival_s = yield from predict_arrival_s(later_s, request.free_s)
         return last_arrival_s <= arrival_s + (TARGET_STREAK - 1) * spacing_s
 
+    def _is_route_uncertain(self, routing: Routing) -> bool:
+        """Whether a checkpoint may arrive far later than planned, so that any may be the last.
+
+        Every due one is then sent, and the relays keep the newest.
+        """
+        if not (routing.expects_failures and routing.allows_copies and len(routing.routes) == 1):
+            return False
+        return any(hop.open_s > self._forwarder.time_s for hop in routing.planned_hops[0])
+
     def _send_report(self, schedule: Schedule, plan_wh: float) -> Effects[None]:
         replica, downlink, forwarder = self._replica, self._leader_state.downlink, self._forwarder
         report = self._build_report()
@@ -353,11 +362,14 @@ class LeaderOutbox:
             return
         report = self._repeat_entries(report) if report.tensors else report
         routing = yield from forwarder.route_request(request := self._build_request(report))
-        if downlink.in_flight and report.tensors:
+        may_skip = bool(report.tensors) and not self._is_route_uncertain(routing)
+        if report.tensors and not may_skip:
+            routing = yield from forwarder.route_request(request := replace(request, free_s={}))
+        if downlink.in_flight and may_skip:
             unloaded = yield from forwarder.route_request(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
-        if report.tensors:
+        if may_skip:
             interval_s = forwarder.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
             delay_s = CHECKPOINTS_PER_PASS * interval_s
             # The target needs several versions, so none is left out if the budget ends first.
@@ -397,6 +409,8 @@ class LeaderOutbox:
     ) -> Effects[None]:
         downlink = self._leader_state.downlink
         self._post_bundle(self._ground, report, routing, depositary)
+        if self._is_route_uncertain(routing):
+            self._leader_state.bundle_energy_wh += (COPY_COUNTS["Report"] - 1) * routing.energy_wh
         downlink.in_flight.append((report.head_hash, routing.arrival_s))
         downlink.unanswered_wh += routing.energy_wh
         if downlink.has_lost_report:

@@ -371,6 +371,7 @@ class LeaseManager:
 
     def _save_state(self) -> Effects[None]:
         """Append a Delivery, which also commits a report if one extends the head."""
+        yield from self._forwarder.outbox.review_parcels()
         log, state, checkpoints = self._log, self._state, []
         head_hash, digests = log.head_hash, []
         if extension := self._find_extension():
@@ -414,6 +415,8 @@ class LeaseManager:
             name: time_s for name, time_s in state.reorder_deadlines_s.items() if name in names
         }
         self._reports = {name: self._reports[name] for name in names if name in self._reports}
+        for checkpoint in checkpoints:
+            self._forwarder.outbox.note_committed_checkpoint(checkpoint.bundle)
         saved = log.journal.ground_parts
         parts = {
             name: saved.get(name) or encode(self._reports[name])
@@ -611,12 +614,12 @@ class LeaseManager:
         if time_s < state.probe_deadline_s and not self._outbox.can_afford(routing.energy_wh):
             state.due_s = time_s + self._outbox.compute_interval_s()
             return
-        self._forwarder.post_bundle(
+        name = self._forwarder.post_bundle(
             state.leader, self._outbox.add_uplink(renewal, routing), routing
         )
         timeout_s = yield from self._outbox.compute_reply_timeout_s(routing.arrival_s)
         if timeout_s == math.inf:
             state.is_probed = True
             return
-        state.probes[state.bundle_queue.outbox[-1].bundle] = timeout_s
+        state.probes[name] = timeout_s
         state.due_s = time_s + timeout_s

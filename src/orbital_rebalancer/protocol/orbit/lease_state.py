@@ -5,8 +5,8 @@ import math
 import msgspec
 
 from orbital_rebalancer.protocol.leading.stopping import Stop
-from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleQueue
 from orbital_rebalancer.protocol.orbit.bundles import Heartbeat
+from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue
 
 
 class Supply(msgspec.Struct, kw_only=True):

@@ -9,18 +9,25 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.true_rates import FactorProfile
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Segments
+from orbital_rebalancer.protocol.orbit.failure_records import decode_failures, find_link_factor
 from orbital_rebalancer.records.arrays import HOP, LOOPBACK_CONTACT
 from orbital_rebalancer.records.schedule import Schedule
 
+HOP_TIMEOUT_RATIO = 4.0
+MIN_HOP_TIMEOUT_S = 1.0
+"""A sender measures the link after this multiple of a hop's expected time, or after this time."""
+
 
 class Transmission(NamedTuple):
-    """A parcel's next hop. Unless is_complete, the contact closes first."""
+    """A parcel's next hop. Unless is_complete, the contact closes or the sender aborts first."""
 
     due_s: float
     source: int
     target: int
     segments: Segments
     is_complete: bool
+    link_factor: float | None = None
+    """The measured rate over the planned one, if the sender aborts."""
 
 
 class _EpochHops(NamedTuple):
@@ -77,6 +84,14 @@ class LinkOccupancy:
 
         factors multiply the row's rate. The sender starts a hop that fits at the planned rate.
         """
+        hop = self._fill_gaps(parcel, row, factors)
+        if factors is None:
+            return hop
+        return _apply_timeout(hop, parcel, parcel.bits / row["rate_bps"].item(), factors)
+
+    def _fill_gaps(
+        self, parcel: Parcel, row: RecordArray, factors: FactorProfile | None
+    ) -> Transmission:
         contact = parcel.route[0]
         source, target, start_s, end_s, rate_bps, light_s = row.item()
         time_s, remaining_s = max(parcel.ready_s, start_s, self._start_s), parcel.bits / rate_bps
@@ -100,3 +115,21 @@ class LinkOccupancy:
                 remaining_s -= factor * (busy_start_s - time_s)
             time_s = max(time_s, busy_end_s)
         return Transmission(end_s + light_s, source, target, segments, False)
+
+
+def _apply_timeout(
+    hop: Transmission, parcel: Parcel, nominal_s: float, factors: FactorProfile
+) -> Transmission:
+    """Abort hop if its link has no carrier or, for ground traffic, is far slower than recorded."""
+    expected_factor = find_link_factor(decode_failures(parcel.failures), hop.source, hop.target)
+    remaining_s = max(MIN_HOP_TIMEOUT_S, HOP_TIMEOUT_RATIO * nominal_s / expected_factor)
+    for index, (start_s, end_s) in enumerate(hop.segments):
+        if (abort_s := start_s + remaining_s) < end_s:
+            factor = factors.get_factor(abort_s)
+            is_slow = parcel.is_ground_traffic and HOP_TIMEOUT_RATIO * factor < expected_factor
+            if factor and not is_slow:
+                return hop
+            segments = [*hop.segments[:index], (start_s, abort_s)]
+            return Transmission(abort_s, hop.source, hop.target, segments, False, factor)
+        remaining_s -= end_s - start_s
+    return hop

@@ -11,9 +11,7 @@ from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.leading.model_server import ModelServer
 from orbital_rebalancer.protocol.messages import StepHint
 from orbital_rebalancer.protocol.orbit.bundle_forwarder import (
-    MAX_FAILURE_COUNT,
     BundleForwarder,
-    BundleQueue,
     join_fragments,
 )
 from orbital_rebalancer.protocol.orbit.bundles import (
@@ -45,6 +43,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
 from orbital_rebalancer.protocol.orbit.kept_checkpoints import KeptCheckpoints
 from orbital_rebalancer.protocol.orbit.leader_state import OrbitLeaderState
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader, RoleComponents
+from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue
 from orbital_rebalancer.protocol.orbit.replica import (
     append_compressed_entry,
     apply_renewal,
@@ -55,6 +54,7 @@ from orbital_rebalancer.protocol.orbit.replica import (
     is_abandoned,
     list_replica_parts,
 )
+from orbital_rebalancer.protocol.orbit.rerouting import MAX_FAILURE_COUNT
 from orbital_rebalancer.protocol.orbit.standby_roles import Appointment
 from orbital_rebalancer.protocol.satellite.state_machine import SatelliteMachine
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
@@ -204,6 +204,7 @@ class OrbitRole:
             fragments = yield from self._acknowledge_parcel(parcel, call)
         if fragments:
             yield from self._open_bundle(join_fragments(fragments))
+        yield from forwarder.outbox.review_parcels()
         self._encode_parts(
             isinstance(call, Wake) or bool(fragments) or self._replica is not replica
         )
@@ -232,7 +233,6 @@ class OrbitRole:
             self._kept.add_fragment(parcel, data)
         self._kept.note_commit(call.committed_checkpoint)
         fragments = yield from self._forwarder.acknowledge_parcel(parcel, call)
-        self._drop_obsolete_checkpoints(call)
         if call.is_accepted and parcel.depositary is not None and parcel.depositary != call.target:
             order = CheckpointOrder(
                 lease=parcel.lease, checkpoint=parcel.bundle, holder=parcel.depositary, suspects=()
@@ -260,24 +260,6 @@ class OrbitRole:
         routing = yield from forwarder.route_parcels(parcels, request)
         parcels = [replace(parcel, failure_count=failure_count) for parcel in parcels]
         forwarder.post_parcels(parcels, fragments, routing, order.lease)
-
-    def _drop_obsolete_checkpoints(self, call: Acknowledge) -> None:
-        """Drop the queued checkpoints that call.committed_checkpoint has overtaken.
-
-        A parcel whose transmission may have begun stays, because its hop is debited at its end.
-        """
-        if not call.committed_checkpoint:
-            return
-        waiting = (
-            item for item in self._state.bundle_queue.outbox if item.ready_s >= call.segments[-1][1]
-        )
-        self._forwarder.discard_parcels(
-            [
-                item
-                for item in waiting
-                if item.is_checkpoint and item.precedes_bundle(call.committed_checkpoint)
-            ]
-        )
 
     def _can_take_over(self) -> bool:
         return self._replica is not None and not (self._waiting or self._state.leader_state)
@@ -339,12 +321,13 @@ class OrbitRole:
             return
         if state.leader_state is not None:
             leader = self._build_leader(replica, state.leader_state)
-            parcel_count = len(state.bundle_queue.outbox)
+            old_keys = set(self._forwarder.data)
             if not (yield from leader.lead_epoch(call, term, slot)):
                 self._drop_replica()
             self._parts["sum"] = leader.last_sum
             state.leadership_transfer = leader.leadership_transfer or state.leadership_transfer
-            self._keep_leadership_transfer(state.bundle_queue.outbox[parcel_count:])
+            outbox = state.bundle_queue.outbox
+            self._keep_leadership_transfer([item for item in outbox if item.key not in old_keys])
         elif time_s == self._get_takeover_s() and not self._waiting:
             yield from self._take_over(replica)
         else:  # it was dismissed, or was down at its turn

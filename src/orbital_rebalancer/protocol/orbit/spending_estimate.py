@@ -6,9 +6,10 @@ The estimate omits other forks and undone plans. protocol/ground/energy_meter.py
 import math
 
 from orbital_rebalancer.protocol.leading.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.orbit.bundle_forwarder import MAX_FAILURE_COUNT, BundleForwarder
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
 from orbital_rebalancer.protocol.orbit.bundles import Replica
 from orbital_rebalancer.protocol.orbit.leader_state import OrbitLeaderState
+from orbital_rebalancer.protocol.orbit.rerouting import MAX_FAILURE_COUNT
 from orbital_rebalancer.records.lease_rules import FINAL_REPORT_COUNT, MESSAGE_BUDGET_SHARE
 
 

@@ -68,6 +68,12 @@ def _build_charge_key(parcel: Parcel, sender: int, time_s: float) -> str:
     return f"{parcel.key} from {sender} at {time_s}"
 
 
+def _find_failure_cause(hop: Transmission, reply: Status | None) -> calls.FailureCause:
+    if not hop.is_complete:
+        return "closed" if hop.link_factor is None else "timeout"
+    return "refused" if reply and reply.is_refused else ""
+
+
 class TimeService:
     def __init__(self, config: LeaderConfig, term: int, log: GroundLog) -> None:
         self._config, self._term, self._log, self._journal = config, term, log, log.journal
@@ -434,6 +440,8 @@ class TimeService:
             is_sent,
             is_accepted=reply is not None and not reply.is_refused,
             committed_checkpoint=reply.committed_checkpoint if reply else "",
+            cause=_find_failure_cause(hop, reply),
+            link_factor=1.0 if hop.link_factor is None else hop.link_factor,
         )
         yield from self._call_node(node, acknowledge)
 

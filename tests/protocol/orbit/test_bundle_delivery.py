@@ -1,7 +1,6 @@
-"""Open bugs that hold up a lease or a checkpoint while another route works."""
+"""Leases and checkpoints take a route that works, and use a relay or link that has recovered."""
 
 import pytest
-from support.known_issues import mark_known_issue
 from support.table_jobs import (
     ORBIT_JOB,
     build_crosslink,
@@ -22,33 +21,28 @@ def has_reached_target_by(horizon_s, directory, contacts, fault):
     return run_scenario(directory, settings, contacts=contacts, faults=[fault]).reached_target
 
 
-@mark_known_issue("a parcel avoids a relay for good after one failed hop")
 def test_checkpoints_use_a_relay_that_has_recovered(tmp_path):
     contacts = [*MESH, build_pass(0, 0, 0, 10), *LATE_PASSES, build_crosslink(0, 6, 241, 249)]
     contacts += [build_crosslink(6, 7, 300, 900), build_pass(1, 7, 280, 900)]
     assert has_reached_target_by(900, tmp_path, contacts, (299, "crash", "sat7", 3))
 
 
-@mark_known_issue("a link that was down when its pass began is avoided for all of it")
 def test_lease_uses_a_pass_after_a_brief_link_drop(tmp_path):
     passes = [build_pass(0, 0, start_s, start_s + 600) for start_s in range(5000, 24_000, 6000)]
     assert has_reached_target_by(5600, tmp_path, MESH + passes, (4999, "link_drop", "gs0;sat0", 2))
 
 
-@mark_known_issue("a lease waits on a link whose rate is 0")
 def test_lease_avoids_a_link_without_carrier(tmp_path):
     settings, faults = ORBIT_JOB | {"training.horizon_s": 6000}, [(0, "slow_link", "gs0", 3e4, 0)]
     assert run_scenario(tmp_path, settings, contacts=TWO_STATIONS, faults=faults).reached_target
 
 
-@mark_known_issue("checkpoints are routed by the nominal rates of the stations")
 def test_checkpoints_avoid_a_slow_station(tmp_path):
     settings = ORBIT_JOB | {"training.horizon_s": 1400}  # 13 times the time with gs0 down
     faults = [(25, "slow_link", "gs0", 30_000, 0.005)]
     assert run_scenario(tmp_path, settings, contacts=TWO_STATIONS, faults=faults).reached_target
 
 
-@mark_known_issue("a relay that waits for energy still gets a parcel of every checkpoint")
 def test_checkpoints_avoid_a_relay_with_low_income(tmp_path):
     """A checkpoint takes over 30 s on one downlink, so it is cut into two parcels."""
     contacts = [*MESH, build_pass(0, 3, rates_bps=[4e6]), build_pass(1, 4, rates_bps=[4e6])]

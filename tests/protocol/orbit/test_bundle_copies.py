@@ -1,0 +1,126 @@
+"""Once a node knows of an outage, its bundles take several routes, and each copy is charged."""
+
+import pytest
+from msgspec.structs import replace
+from support.orbit_jobs import (
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    list_version_times_s,
+    run_job,
+)
+from support.orbit_scripts import list_parcels, write_rows
+
+from orbital_rebalancer.protocol.orbit import bundle_forwarder
+from orbital_rebalancer.protocol.orbit.calls import get_posting_time_ms
+from orbital_rebalancer.protocol.orbit.failure_records import (
+    MAX_RECORD_COUNT,
+    OUTAGE_RETENTION_S,
+    encode_failures,
+    list_recoveries,
+    merge_failures,
+)
+from orbital_rebalancer.records.history import BundleReceived, ParcelSent
+from orbital_rebalancer.records.log import Succession
+from orbital_rebalancer.records.routes import FailureRecord, PlannedHop
+
+CARRIER_ROWS = [
+    "gs0,sat0,0,3,1e9",
+    "sat0,sat1,0,9000,1e9",
+    "sat0,sat2,0,80,1e9",
+    "sat0,sat3,0,80,1e9",
+    "gs0,sat2,100,9000,1e9",
+    "gs1,sat3,110,9000,1e9",
+]
+"""sat2 and sat3 leave the leader at 80 s, and reach a station at 100 s and at 110 s."""
+EARLY_CRASH = build_fault("crash", (1,), 12, 9000)
+CARRIER_CRASH = build_fault("crash", (2,), 90, 9000)
+
+
+def build_carrier_job(directory, **settings):
+    settings |= {"planner.policy": "none", "training.horizon_s": 130}
+    return build_mesh_job(directory, **write_rows(directory, CARRIER_ROWS), **settings)
+
+
+def list_copies(cluster):
+    return [event for event in cluster.events if isinstance(event, ParcelSent) and event.copy]
+
+
+@pytest.mark.simulated
+def test_copy_arrives_if_the_relay_of_a_checkpoint_crashes(tmp_path, monkeypatch):
+    job, faults = build_carrier_job(tmp_path), [EARLY_CRASH, CARRIER_CRASH]
+    cluster = run_job(job, faults)
+    assert len(list_version_times_s(cluster)) >= 3
+    assert get_violation_codes(cluster) == set()
+    monkeypatch.setitem(bundle_forwarder.COPY_COUNTS, "Report", 1)
+    assert len(list_version_times_s(run_job(job, faults))) < 3
+
+
+@pytest.mark.simulated
+def test_ground_opens_each_bundle_once(tmp_path):
+    cluster = run_job(build_carrier_job(tmp_path), [EARLY_CRASH])
+    downlinks = [item.bundle for item in list_parcels(cluster, "Heartbeat") if item.target > 3]
+    opened = [event.bundle for event in cluster.events if isinstance(event, BundleReceived)]
+    assert len(downlinks) > len(set(downlinks))
+    assert len(opened) == len(set(opened))
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+def test_check_finds_a_copy_that_shares_the_debit_of_the_original(tmp_path):
+    cluster = run_job(build_carrier_job(tmp_path), [EARLY_CRASH])
+    copy = list_copies(cluster)[0]
+    cluster.events[cluster.events.index(copy)] = replace(copy, copy=copy.copy + 100)
+    assert "action-before-debit" in get_violation_codes(cluster)
+
+
+@pytest.mark.simulated
+def test_no_copies_without_failures(tmp_path):
+    cluster = run_job(build_carrier_job(tmp_path))
+    assert list_version_times_s(cluster)
+    assert list_copies(cluster) == []
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize(("budget_wh", "has_copies"), [(1000, True), (3, False)])
+def test_only_an_ample_budget_allows_copies(tmp_path, budget_wh, has_copies):
+    job = build_carrier_job(tmp_path, **{"training.energy_budget_wh": budget_wh})
+    cluster = run_job(job, [EARLY_CRASH])
+    parcels = list_parcels(cluster, "Report")
+    late_parcels = [item for item in parcels if get_posting_time_ms(item.bundle) > 30_000]
+    assert late_parcels
+    assert any(item.copy for item in late_parcels) == has_copies
+
+
+@pytest.mark.simulated
+def test_relay_leads_if_the_first_grant_would_be_late(tmp_path):
+    rows = ["gs0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9", "sat1,sat2,0,9000,1e9"]
+    rows += ["sat0,sat1,0,9000,1e9", "sat0,sat3,100,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"planner.policy": "none"})
+    cluster = run_job(job, [build_fault("crash", (1,), 0, 9000)])
+    first = list_records(cluster, Succession)[0]
+    assert (first.leader, first.cause) == (2, "lease")
+    assert first.time_s < 5
+    assert get_violation_codes(cluster) == set()
+
+
+def test_records_expire_but_the_last_outage_is_retained():
+    outage, slow_link = FailureRecord(1, 1, 100.0), FailureRecord(1, 2, 200.0, 0.1)
+    assert merge_failures([slow_link, outage, FailureRecord(1, 1, 50.0)], 0) == (outage, slow_link)
+    assert merge_failures([outage, slow_link], 300.0) == (outage,)
+    assert merge_failures([outage, slow_link], 100 + OUTAGE_RETENTION_S) == ()
+
+
+def test_completed_hop_ends_the_outages_of_its_link_and_ends():
+    records = FailureRecord(1, 1, 100.0), FailureRecord(1, 2, 100.0), FailureRecord(3, 3, 100.0)
+    recoveries = list_recoveries(records, PlannedHop(2, 1, 0.0, 10.0), 10.0)
+    merged = merge_failures([*recoveries, *records], 10.0)
+    assert [record for record in merged if record.is_outage] == [records[2]]
+
+
+def test_records_fit_the_charge_for_a_header():
+    records = [FailureRecord(index, 60_000, 1e4 + index, 0.5, 1e9) for index in range(300, 400)]
+    merged = merge_failures([FailureRecord(0, 0, 1.0), *records], 2.0)
+    assert merged[1:] == tuple(records[-MAX_RECORD_COUNT:])
+    assert len(encode_failures(merged)) < bundle_forwarder.HEADER_BYTES
