@@ -95,7 +95,7 @@ def _replace_function(stack: ExitStack, owner: object, name: str, function: obje
     excluded_packages = sys.stdlib_module_names | {__name__.partition(".")[0]}
     for module_name, module in list(sys.modules.items()):
         if (
-            isinstance(module, ModuleType)
+            issubclass(type(module), ModuleType)  # A cffi library only claims to be one.
             and module_name.partition(".")[0] not in excluded_packages
         ):
             attributes = object.__getattribute__(module, "__dict__")  # loads no lazy module
