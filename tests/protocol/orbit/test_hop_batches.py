@@ -18,6 +18,7 @@ from support.orbit_jobs import (
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.messages import NodeDown
 from orbital_rebalancer.protocol.orbit import time_service
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
 from orbital_rebalancer.protocol.orbit.hop_batch import HopBatch, count_orderable_hops
 from orbital_rebalancer.protocol.satellite import state_machine
 from orbital_rebalancer.records.charges import list_charged_loads
@@ -143,6 +144,16 @@ def test_relay_gets_the_omitted_data_if_the_batch_ends_there(job, planner, monke
     batches = []
     assert_batches_change_nothing(job, planner)
     assert len(set(batches)) < len(batches)
+
+
+@pytest.mark.simulated
+def test_relay_that_knows_of_an_outage_can_read_a_grant(job, planner, monkeypatch):
+    @wrap_function(monkeypatch, BundleForwarder, "_allot_copies")
+    def expect_failures(original, forwarder, parcel, data, *arguments):
+        is_relayed_grant = parcel.kind == "Grant" and forwarder.node < 4
+        return original(forwarder, parcel, data, *([True] if is_relayed_grant else arguments))
+
+    assert_batches_change_nothing(job, planner)
 
 
 @pytest.mark.simulated

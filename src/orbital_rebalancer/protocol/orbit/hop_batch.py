@@ -23,6 +23,9 @@ from orbital_rebalancer.protocol.orbit.bundle_forwarder import (
 from orbital_rebalancer.protocol.orbit.hop_forecast import PredictedHop
 from orbital_rebalancer.records.facts import BatchedHop
 
+_UNREAD_KINDS = "Replication", "Report"
+"""The large bundles. A relay does not read them, as it may read a Grant."""
+
 CallSatellites = Callable[[dict[int, calls.BatchCall]], Effects[dict[int, calls.Reply | None]]]
 """Sends the calls at once, and returns the replies by satellite. None stands for a failure."""
 
@@ -104,7 +107,7 @@ class HopBatch:
             stored = parcels.pop((hop.source, hop.key), None)
             if stored and stored[0].route[:1] == (hop.contact,):
                 parcel, data = stored
-                if omits_data and not parcel.is_kept:
+                if omits_data and parcel.kind in _UNREAD_KINDS and not parcel.is_kept:
                     omitted_indices.add(arrival_indices.get((hop.source, hop.key)))
                 self._headers[index] = header = build_sent_header(parcel, hop.source)
                 arrivals[index] = calls.Arrival(header, data, hop.segments)
