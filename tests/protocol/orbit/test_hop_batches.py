@@ -150,7 +150,7 @@ def test_relay_gets_the_omitted_data_if_the_batch_ends_there(job, planner, monke
 def test_relay_that_knows_of_an_outage_can_read_a_grant(job, planner, monkeypatch):
     @wrap_function(monkeypatch, BundleForwarder, "_allot_copies")
     def expect_failures(original, forwarder, parcel, data, *arguments):
-        is_relayed_grant = parcel.kind == "Grant" and forwarder.node < 4
+        is_relayed_grant = parcel.kind == "Grant" and forwarder.node == 2
         return original(forwarder, parcel, data, *([True] if is_relayed_grant else arguments))
 
     assert_batches_change_nothing(job, planner)
