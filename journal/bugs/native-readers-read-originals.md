@@ -9,4 +9,6 @@ imported kept the function without the hook. The hooks also ignored a path that 
 **Fix.** `jobs/snapshot/code_server.py` redirects `UntypedStorage.from_file` and `torch.jit.load`, whether PyTorch is imported before the hooks or after. Each hook also replaces its function
 in the modules that have already imported it by name, so a first start behaves like a resumed one. Keywords are redirected too. Other native libraries still need `get_input_path`.
 
+The first version crashed every launch on several hosts with `input_files`, as the fault check showed: a cffi library in `sys.modules` claims to be a module, but has no `__dict__`.
+
 **Test.** `tests/jobs/snapshot/test_native_readers.py`. No test covers `torch.jit.load`.

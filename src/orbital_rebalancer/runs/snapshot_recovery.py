@@ -48,7 +48,7 @@ from orbital_rebalancer.runtime.hosts.topology import list_peer_routes
 from orbital_rebalancer.scenario.imports import extend_import_path
 from orbital_rebalancer.scenario.paths import decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import LogCorruptError
+from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError
 from orbital_rebalancer.transport.connection import PeerRoute
 
 FETCH_INTERVAL_S = 1.0
@@ -205,20 +205,24 @@ def _fetch_from_peers(
     return True
 
 
+def _read_logged_job(log: CommitLog) -> _LoggedJob | None:
+    """Close log afterwards."""
+    with contextlib.closing(log), contextlib.suppress(LogCorruptError, msgspec.DecodeError):
+        for entry in islice(log.read_entries(), 1):
+            if isinstance(genesis := decode_log_record(entry.payload), Genesis):
+                return _LoggedJob(genesis.format_version, genesis.job_id)
+    return None
+
+
 def _query_genesis(
     scenario: Scenario, options: HostOptions, secret: str | None
 ) -> _LoggedJob | None:
     """Return the job on several hosts that has begun in etcd, if there is one."""
 
     def read_payload() -> bytes:
-        with contextlib.closing(deployment.open_log(scenario, Path(), SNAPSHOT_TIMEOUT_S)) as log:
-            with contextlib.suppress(LogCorruptError, msgspec.DecodeError):
-                for entry in islice(log.read_entries(), 1):
-                    if isinstance(genesis := decode_log_record(entry.payload), Genesis):
-                        return msgspec.json.encode(
-                            _LoggedJob(genesis.format_version, genesis.job_id)
-                        )
-            return b"null"
+        open_log = partial(deployment.open_log, scenario, Path(), SNAPSHOT_TIMEOUT_S)
+        # Another host may move the log of an earlier format during the first read, but only once.
+        return msgspec.json.encode(_read_logged_job(open_log()) or _read_logged_job(open_log()))
 
     if len(options.hosts) <= 1 or not scenario.cluster.etcd_endpoints:
         return None

@@ -70,3 +70,14 @@ def test_edit_during_a_run_does_not_reach_a_reader_that_was_imported_by_name(tmp
     actual = run_project(tmp_path, "edited", settings)
     assert not list(tmp_path.glob("*.new"))
     assert actual["model_sha256"] == expected["model_sha256"]
+
+
+def test_object_that_poses_as_a_module_does_not_stop_a_run(tmp_path):
+    """A cffi library in sys.modules claims the class of a module, but has no __dict__."""
+    save_file({"scale": np.float32([1])}, path := tmp_path / "scale.safetensors")
+    library = "import sys, types\n"
+    library += "members = dict(__slots__=(), __class__=types.ModuleType)\n"
+    library += "sys.modules['library'] = type('Library', (), members)()\n"
+    (tmp_path / "entry.py").write_text(library + READING_ALGORITHM.format(path=str(path)))
+    settings = {"input_files": [path.name], "training.algorithm": "entry:algorithm"}
+    assert run_project(tmp_path, "run", settings)["round_count"] > 0
