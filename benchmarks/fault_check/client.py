@@ -94,17 +94,31 @@ def list_lost_files(audit: Audit) -> list[str]:
     return sorted(f"tensors/{name}" for name in names)
 
 
+def has_lost_file_verdict(audit: Audit, response: Response, is_final: bool) -> bool:
+    """Whether `check` reports only destroyed files, and all of them if it is_final."""
+    if len(response["output"]) != 1 or "Traceback" in response["errors"]:
+        return False
+    (result,), names = response["output"], list_lost_files(audit)
+    reported = sorted(
+        item["message"].partition(" ")[0] if item["code"] == "tensor-file-lost" else ""
+        for item in result["violations"]
+    )
+    if response["exit_status"] not in ((1,) if reported else (0, 4)):
+        return False
+    if len(audit.directories) > 1:  # `check` cannot know that no other host has a copy.
+        count = result["unverified"].get("tensor-file-lost")
+        return not reported and (not is_final or count == len(names))
+    return reported == names if is_final else set(reported) <= set(names)
+
+
 def audit_responses(audit: Audit, responses: list[Response]) -> None:
     """No answer that a client got while nodes failed may differ from the final log."""
     accuracies = {model.version: model.accuracy for model in audit.versions}
+    checks = [response for response in responses if response["command"] == "check"]
     for response in responses:
         is_valid = response["exit_status"] in (0, 4) and "Traceback" not in response["errors"]
-        if response["command"] == "check" and (names := list_lost_files(audit)):
-            is_valid = response["exit_status"] == 1 and names == sorted(
-                item["message"].partition(" ")[0] if item["code"] == "tensor-file-lost" else ""
-                for output in response["output"]
-                for item in output["violations"]
-            )
+        if response["command"] == "check" and list_lost_files(audit):
+            is_valid = has_lost_file_verdict(audit, response, is_final=response is checks[-1])
         detail = [item.get("violations", item) for item in response["output"]], response["errors"]
         audit.require_valid(is_valid, f"client {response['command']} succeeds", detail)
     statuses = [item for row in responses if row["command"] == "status" for item in row["output"]]

@@ -26,6 +26,9 @@ missing and none as recoverable, and `resume` returned none. A job that had lost
 The fault check no longer avoids files with a copy. `mode-ground-no-archive` destroys those first, and trains on. In one run, 31 tiles were destroyed and no tile with a copy was missing at the end.
 The pairs without an archive now damage the ground's files too. The audit's rule for a satellite's copy, which needs a contact and time, now covers the ground's tiles.
 
+On three hosts, 16 tiles were destroyed on all of them, and all 16 returned. `check` counts such a file as unverified there, which the audit's rule for one host did not expect. That rule also required
+the lost files from a `check` that ran before the damage. In 51 simulated jobs with three losses or restorations at random steps, no tile with a copy stayed missing.
+
 **Cost.** Nothing without a loss. With one, an epoch of no mission time, and up to ten polls for each horizon. On several hosts, each store asks in vain for the lost file.
 In format 9, the two fields can name the ground. A loss that a running leader does not notice is logged only by its successor, since the leader rewrites the file from its memory at the end.
 
