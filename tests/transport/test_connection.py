@@ -279,3 +279,19 @@ def test_idle_connections_cannot_exclude_a_member(server, monkeypatch):
     assert [client.recv(1) for client in clients[:2]] == [b"", b""]
     assert len(server.closed) == 2
     server.assert_member_is_served()
+
+
+def test_large_frame_between_hosts_grows_the_receive_buffer(tmp_path):
+    security, frames = build_tls_security("the secret of this test", tmp_path / "member"), []
+    with contextlib.ExitStack() as stack:
+        poller = stack.enter_context(contextlib.closing(EpollPoller()))
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        serve_connections(poller, Listener(listener, security), lambda *item: frames.append(item))
+        client = Connection(poller, listener.getsockname(), security, mock.Mock(), mock.Mock())
+        stack.callback(client.abort)
+        for frame in bytes(connection_module.READ_BYTES + 1), b"small":
+            client.send_frame(frame)
+            while not frames or frames[-1][1] != frame:
+                poller.dispatch_events(TIMEOUT_S)
+        stack.callback((server := frames[0][0]).abort)
+        assert server._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= 2**21

@@ -25,6 +25,8 @@ READ_BYTES = 2**16
 """One read takes several small frames. It exceeds a TLS record, so it leaves none half read."""
 MAX_BURST_BYTES = 2**19
 """After this many bytes of one connection, its frames are handled before more are read."""
+MIN_RECEIVE_BUFFER_BYTES = 2**21
+"""Of a connection between hosts that has carried a frame of over READ_BYTES."""
 MAX_PENDING_HANDSHAKE_COUNT = 128
 """Beyond this, the oldest accepted connection that has not sent its token is closed."""
 
@@ -208,9 +210,19 @@ class Connection:
             if length + _LENGTH.size > MAX_FRAME_BYTES:
                 self.abort()
             else:
+                if length > READ_BYTES and isinstance(self._socket, ssl.SSLSocket):
+                    self._grow_receive_buffer()
                 self._expect_bytes(length, is_frame=True)
         else:
             self._deliver_frame(data)
+
+    def _grow_receive_buffer(self) -> None:
+        """A new connection's small window would stall a large frame for several delayed ACKs.
+
+        Linux grows the buffer to hold SO_RCVLOWAT. SO_RCVBUF would also end its automatic tuning.
+        """
+        for byte_count in MIN_RECEIVE_BUFFER_BYTES, 1:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _deliver_frame(self, frame: bytearray) -> None:
         if not self.is_closed:

@@ -109,3 +109,12 @@ def test_standby_with_a_filtered_port_does_not_replace_the_leader(filtered_hosts
     rule = TakeoverRule(3, 1, "1-b", 1.0)
     polls = (rule.should_acquire_term(Leadership(1, "0-a"), statuses) for _ in range(100))
     assert any(polls) == expected
+
+
+@pytest.mark.parametrize(("probe_count", "expected_s"), [(400, 2), (13_000, 26)])
+def test_probes_of_a_large_fleet_send_fewer_keepalives(probe_count, expected_s):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        probe = PortProbe(listener.getsockname(), 1.0, probe_count)
+        probe.poll_connection(0.0)
+        assert probe._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == expected_s
+        probe.reset_connection()

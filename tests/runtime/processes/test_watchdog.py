@@ -133,3 +133,11 @@ def test_launcher_probes_the_disk_for_which_a_coordinator_waits(
         for _ in range(12):
             watchdog.inspect_processes(0.25)
     assert probe_disk.call_args_list == [mock.call(watchdog._host.directory.lock)] * expected_count
+
+
+@pytest.mark.parametrize(("satellite_count", "expected_count"), [(600, 8), (2400, 2)])
+def test_quiet_host_limits_the_rate_of_its_pings(satellite_count, expected_count):
+    watchdog, _ = build_watchdog("." * satellite_count)
+    for _ in range(16):
+        watchdog.inspect_processes(0.25)
+    assert watchdog._shared_counts.tolist() == [2 * expected_count] * satellite_count
