@@ -41,6 +41,7 @@ class IncomeProfile:
         self._previous_search = firsts, self._keys.imag[firsts], self._next_times_s[firsts]
 
         self._states: dict[float | None, tuple[FloatArray, FloatArray]] = {}
+        self._gathered: tuple[IntArray, list[FloatArray]] | None = None
         self.powers_w = eclipse_w[owners]
         """Net power from each knot to the next."""
         self.powers_w[entries] = sunlit_w[sunlight["satellite"]]
@@ -59,6 +60,7 @@ class IncomeProfile:
         """Return the profile with a further constant load on each satellite."""
         profile, knot_loads_w = copy(self), loads_w[self.knot_satellites]
         profile.powers_w, profile._states = self.powers_w - knot_loads_w, {}
+        profile._gathered = None
         profile._totals_wh = self._totals_wh - knot_loads_w * self.times_s / HOUR_S
         profile._later_minima_wh = profile._compute_later_minima()
         return profile
@@ -75,7 +77,7 @@ class IncomeProfile:
         """Return each satellite's last knot at or before time_s. Do not modify the result."""
         # Successive queries are close in time, so most of the previous answer still holds.
         knots, starts_s, ends_s = self._previous_search
-        stale = np.flatnonzero((time_s < starts_s) | (time_s >= ends_s))
+        stale = ((time_s < starts_s) | (time_s >= ends_s)).nonzero()[0]
         if len(stale):
             stale_times_s = np.broadcast_to(time_s, knots.shape)[stale]
             found = self._keys.searchsorted(build_keys(stale, stale_times_s), "right") - 1
@@ -95,6 +97,14 @@ class IncomeProfile:
             self._later_minima_wh.item(knot),
         )
 
+    def _gather_knots(self, knots: IntArray) -> list[FloatArray]:
+        """Each element is a cache miss, and successive queries mostly share their knots."""
+        gathered = self._gathered
+        if gathered is None or gathered[0] is not knots:
+            arrays = self.times_s, self.powers_w, self._totals_wh, self._later_minima_wh
+            gathered = self._gathered = knots, [array[knots] for array in arrays]
+        return gathered[1]
+
     def get_state(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the net income up to time_s, and the largest net loss from then until end_s.
 
@@ -102,10 +112,9 @@ class IncomeProfile:
         """
         key = None if isinstance(time_s, np.ndarray) else time_s
         if (state := self._states.get(key)) is None:
-            knots = self.find_knots(time_s)
-            elapsed_h = (time_s - self.times_s[knots]) / HOUR_S
-            totals_wh = self._totals_wh[knots] + self.powers_w[knots] * elapsed_h
-            state = totals_wh, np.maximum(totals_wh - self._later_minima_wh[knots], 0)
+            starts_s, powers_w, totals_wh, minima_wh = self._gather_knots(self.find_knots(time_s))
+            totals_wh = totals_wh + powers_w * ((time_s - starts_s) / HOUR_S)
+            state = totals_wh, np.maximum(totals_wh - minima_wh, 0)
             if key is not None:
                 if len(self._states) >= MAX_CACHED_TIME_COUNT:
                     self._states.clear()

@@ -448,12 +448,14 @@ def _transfer_leadership(
 ) -> IntArray:
     """Return each satellite's best predecessor, and update progress and carried_counts in place."""
     count, slot_s = len(progress), timeline.bounds_s[1] - timeline.bounds_s[0]
-    links = timeline.graph[slot * count : (slot + 1) * count].tocoo()
+    graph, later = timeline.graph, timeline.labels[: slot + 2][-1]
+    bounds = graph.indptr[slot * count : (slot + 1) * count + 1]
+    rows, targets = slice(bounds[0], bounds[-1]), np.arange(count).repeat(bounds[1:] - bounds[:-1])
+    sources, rates_bps = graph.indices[rows] % count, graph.data[rows]
     own_values = _compute_values(model, progress, carried_counts)
-    sources, targets, later = links.col % count, links.row, timeline.labels[: slot + 2][-1]
     # A leadership transfer may be late, so its ends must still be connected in the next slot.
     is_useful = (own_values[sources] > own_values[targets]) & (later[sources] == later[targets])
-    sources, targets, rates_bps = sources[is_useful], targets[is_useful], links.data[is_useful]
+    sources, targets, rates_bps = sources[is_useful], targets[is_useful], rates_bps[is_useful]
     carried = carried_counts[sources]
     if model.subnets is not None:
         history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]

@@ -81,6 +81,8 @@ class Broadcast:
     def __init__(self, plans: Delivery, model: Delivery, stripes: Stripes | None = None) -> None:
         self.plans, self.model, self._stripes = plans, model, stripes
         self.stripe_bounds = stripes.bounds if stripes else ()
+        self._results: dict[bytes, tuple[RecordArray, FloatArray, FloatArray]] = {}
+        """Of build_hops. Most deadlines of a search have the same members."""
         self.ready_s = self.build_hops(~plans.is_root, ~plans.is_root)[2]
         """The time from which a node may send or receive a report."""
 
@@ -96,7 +98,17 @@ class Broadcast:
     def build_hops(
         self, members: BoolArray, receivers: BoolArray
     ) -> tuple[RecordArray, FloatArray, FloatArray]:
-        """Return the hops, and each node's plan arrival and ready_s, which are inf for others."""
+        """Return the hops, and each node's plan arrival and ready_s, which are inf for others.
+
+        Do not modify the arrays.
+        """
+        if (key := members.tobytes() + receivers.tobytes()) not in self._results:
+            self._results[key] = self._compute_hops(members, receivers)
+        return self._results[key]
+
+    def _compute_hops(
+        self, members: BoolArray, receivers: BoolArray
+    ) -> tuple[RecordArray, FloatArray, FloatArray]:
         plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
         if self._stripes is None:
             return plan_hops, arrivals_s, arrivals_s

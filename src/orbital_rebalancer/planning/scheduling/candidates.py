@@ -117,6 +117,7 @@ class CandidateBuilder:
             is_free = training.samples_per_round == "auto"
             self._required_share, self._slack_share = 0.0 if is_free else FIXED_SAMPLES_SHARE, 0.0
         self._holds_class = snapshot.held_counts > 0
+        self._held_counts = snapshot.held_counts.astype(np.float64)
 
     def _estimate_speeds(self) -> FloatArray:
         """Return each satellite's tiles_per_s, as the reports have measured it.
@@ -178,8 +179,7 @@ class CandidateBuilder:
 
     def compute_samples(self, totals: IntArray) -> FloatArray:
         """Return the expected samples per satellite and class."""
-        held_counts = self.search.snapshot.held_counts
-        return compute_expected_samples(held_counts, totals, self.training.get_sampler())
+        return compute_expected_samples(self._held_counts, totals, self.training.get_sampler())
 
     def _build_candidate(self, duration_s: float) -> Candidate:
         """Give each satellite as many samples as its time, energy and tiles allow."""

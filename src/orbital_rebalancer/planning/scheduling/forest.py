@@ -27,7 +27,7 @@ from orbital_rebalancer.planning.scheduling.sum_buffers import (
     compute_buffered_times,
 )
 from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
 MAX_RETRY_COUNT = 3
@@ -74,7 +74,7 @@ class Forest:
         self.departures_s[self.members] = reduce_hops["start_s"]
         is_member = np.isfinite(self.departures_s)
         hops, self.arrivals_s, self.ready_s = self.broadcast.build_hops(is_member, self.trains)
-        self.hops = np.concatenate([hops, reduce_hops])
+        self.hops = np.concatenate([hops, reduce_hops], dtype=HOP)
         windows_s = (self.departures_s - self.ready_s)[: len(self.trains)]
         self.windows_s = np.where(self.trains, windows_s, -np.inf)
         """Per satellite, the time from the model's arrival to its report."""
@@ -166,7 +166,7 @@ class ForestSearch:
     def _search_reduce(self, broadcast: Broadcast, is_bounded: BoolArray, end_s: float) -> Links:
         """Run the earliest-arrival search backwards in time, from end_s."""
         ready_s = broadcast.ready_s
-        links, is_ready = self.links, ready_s < end_s
+        links, is_ready = self._select_reached_links(broadcast), ready_s < end_s
         is_usable = self.may_join[links.source] & self._may_relay[links.target]
         links = links.select(is_usable & (links.start_s < end_s))
         links = select_report_links(links, self.snapshot, broadcast.plans.links, ready_s, end_s)
@@ -174,11 +174,23 @@ class ForestSearch:
         sum_bits = float(self.sizes.cost.count_sum_bits(int(is_ready[~self._is_station].sum())))
         roots_s = np.where(self._is_station, -end_s, np.inf)
         bits = self.sizes.reports.compute_hop_bits(links)
-        bits += sum_bits * np.isin(links.contact, self.bottlenecks)
+        if self.bottlenecks:
+            bits += sum_bits * np.isin(links.contact, self.bottlenecks)
         return search_arrivals(roots_s, links, sum_bits, bits)[1]
+
+    def _select_reached_links(self, broadcast: Broadcast) -> Links:
+        """Return the links that a report can use. select_report_links rates failures by all."""
+        if self.snapshot.failed_links:
+            return self.links
+        if broadcast not in self._reached_links:
+            links, is_reached = self.links, broadcast.ready_s < np.inf
+            is_usable = is_reached[links.source] & is_reached[links.target]
+            self._reached_links[broadcast] = links.select(is_usable)
+        return self._reached_links[broadcast]
 
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
+        self._reached_links: dict[Broadcast, Links] = {}
         self.links = get_leader_links(self.world, self.snapshot, self.start_s, end_s)
 
     def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
