@@ -169,8 +169,9 @@ def _convert_to_8_bit(reader: ImageReader) -> SourceImage:
 
 def may_have_8_bit_levels(resized_pixels: Pixels) -> bool:
     """Whether _convert_to_8_bit may change the source of resized_pixels."""
-    is_in_range = resized_pixels.min() >= 0 and resized_pixels.max() < 256
-    return bool(resized_pixels.dtype != np.uint8 and is_in_range)
+    if resized_pixels.dtype == np.uint8:
+        return False
+    return bool(resized_pixels.min() >= 0 and resized_pixels.max() < 256)
 
 
 def hash_as_8_bit(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> SourceHashes:

@@ -10,6 +10,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.garbage_collection import defer_full_collections
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.constellation.world import World, build_world, rebuild_world
@@ -184,6 +185,7 @@ def require_plannable_size(satellite_count: int, class_count: int) -> None:
 
 
 @enter_stage("Reading the orbits and tables")
+@defer_full_collections()
 def load_inputs(scenario: Scenario) -> Inputs:
     """Read every input file of scenario. Raise InputError for the first bad one."""
     validate_files(scenario)

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -73,18 +73,26 @@ def verify_stores(
 
 
 @enter_stage("Verifying the stored tiles")
-def _write_host_inventory(job: Job, log: StoppedLog) -> None:
+def _write_host_inventory(
+    job: Job, log: StoppedLog, run_concurrently: Callable[[], None] = lambda: None
+) -> None:
     settings = job.scenario.cluster
     function = partial(verify_stores, job, log.deployment, log.directory, log.satellites)
     timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
-    wait_for_result(Task("the store verification", function, *timeouts_s))
+    with contextlib.closing(Task("the store verification", function, *timeouts_s)) as task:
+        run_concurrently()
+        wait_for_result(task)
 
 
 def _log_inventories(job: Job, log: StoppedLog) -> None:
-    """Append the inventories and the faults that host 0 has and its finished log lacks."""
+    """Write host 0's inventory, and append the inventories and faults that the log lacks."""
     facts = LoggedFacts(log.directory)
-    for record in map(decode_log_record, read_stored_payloads(log.directory)):
-        facts.add_record(record)
+
+    def read_facts() -> None:
+        for record in map(decode_log_record, read_stored_payloads(log.directory)):
+            facts.add_record(record)
+
+    _write_host_inventory(job, log, read_facts)
     lost_ground_tiles = restore_ground_files(job, log.directory)
     if (inventories := facts.collect_unlogged_facts(lost_ground_tiles)) is not None:
         log.append_inventories(inventories)
@@ -93,7 +101,6 @@ def _log_inventories(job: Job, log: StoppedLog) -> None:
 def write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
     directory = log.directory
     log.copy_from_etcd()
-    _write_host_inventory(job, log)
     _log_inventories(job, log)
     write_world(directory, job)  # The results read it, and it has no checksum.
     summary = write_results(job, directory)
