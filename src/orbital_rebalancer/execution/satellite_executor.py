@@ -340,7 +340,7 @@ class SatelliteExecutor:
 
     def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
         endpoint, message, copies = send.target, send.message, self._state_copies
-        if endpoint >= self._satellite_count or isinstance(message, TileChunk):
+        if endpoint >= self._satellite_count:
             self._commit_debits()
         if copies and isinstance(message, ReportMessage) and endpoint not in copies.satellites:
             copies.sync_slots()  # This covers the client state of each update in the report.

@@ -83,6 +83,16 @@ def test_debit_without_an_event_is_synced_before_a_file_of_the_store(host, tmp_p
     assert [name for name, _ in host.syncs] == ["gauges", "segment", "segment"]
 
 
+def test_receiver_commits_the_events_of_its_sender(host):
+    sender, receiver = host.open_writer(), host.open_writer()
+    stage_events(sender, 0)
+    receiver.commit_own_events()
+    assert host.syncs == []
+    receiver.add_dependencies()
+    receiver.commit_own_events()
+    assert (host.syncs, host.list_epochs()) == ([("gauges", [])], [0])
+
+
 def test_event_that_is_staged_during_the_sync_awaits_the_next_one(host, monkeypatch):
     first, second = host.open_writer(), host.open_writer()
     stage_events(first, 0)

@@ -5,9 +5,9 @@ satellite writes its debit without a sync, and appends the events of its round t
 a file in memory, which outlives any satellite, but no power loss. A commit syncs the gauges, and
 then moves the staged events into the history.
 
-Invariant: a debit is durable before an action that depends on it is in the history, sends tiles,
-reaches the leader or the launcher, leaves the host, or is synced on a satellite's disk. A power
-loss therefore undoes a debit only together with its actions (journal/group-commit.md).
+Invariant: a debit is durable before an action that depends on it is in the history, reaches the
+leader or the launcher, leaves the host, or is synced on a satellite's disk. A power loss therefore
+undoes a debit only together with its actions (journal/group-commit.md).
 """
 
 import contextlib
@@ -47,7 +47,7 @@ class StagingWriter(HistoryWriter):
         self._stage_descriptor = os.open(stage.path, os.O_RDWR | os.O_APPEND)
         self._gauge_descriptor = os.open(stage.gauge_path, os.O_RDWR | os.O_CREAT, 0o644)
         self._own_count = self._measure_stage()
-        """The stage's bytes up to this satellite's last event, also of an earlier process."""
+        """The stage's bytes that this satellite depends on, also from an earlier process."""
         self._is_name_durable = self._has_unstaged_debit = self.is_staging = False
 
     def _measure_stage(self) -> int:
@@ -57,6 +57,10 @@ class StagingWriter(HistoryWriter):
         """Call this after writing the gauge without a sync."""
         assert self.is_staging, "only a commit syncs the gauge"
         self._has_unstaged_debit = True
+
+    def add_dependencies(self) -> None:
+        """Have commit_own_events cover all that is staged now, such as a tile's transmission."""
+        self._own_count = self._measure_stage()
 
     def flush(self) -> None:
         super().flush()

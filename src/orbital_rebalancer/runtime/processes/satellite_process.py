@@ -25,6 +25,7 @@ from orbital_rebalancer.protocol.messages import (
     StepHint,
     Tag,
     Tick,
+    TileChunk,
     Timeout,
     is_tile_frame,
 )
@@ -293,6 +294,8 @@ class SatelliteProcess(SatelliteNode):
         is_new_plan = isinstance(event, PlanMessage) and event.tag > machine.tag
         previous_tag, was_executing = machine.tag, machine.is_executing
         had_replica = machine.has_replica
+        if isinstance(event, TileChunk):
+            self._writer.add_dependencies()
         self._run_handler(partial(self._executor.handle_event, event), is_call)
         if had_replica and not machine.has_replica:  # In a long job, many have been standbys.
             trim_heap()
