@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterator
 from itertools import pairwise
-from typing import cast
 
 from msgspec.structs import replace
 
@@ -179,6 +178,7 @@ class BundleForwarder:
                 former_leader=self.node if is_leadership_transfer and count > 1 else None,
                 depositary=depositary,
                 planned_hops=routing.planned_hops[index],
+                has_model=count == 1 and isinstance(bundle, Grant) and bundle.has_model,
             )
             self._post_parcel(parcel, data, routing)
         return name
@@ -187,9 +187,9 @@ class BundleForwarder:
         parcel = replace(parcel, failures=encode_failures(routing.failures))
         if not routing.allows_copies:
             parcel = replace(parcel, spare_copies=())
-        self.outbox.enqueue_parcel(self._allot_copies(parcel, data, routing.expects_failures), data)
+        self.outbox.enqueue_parcel(self._allot_copies(parcel, routing.expects_failures), data)
 
-    def _allot_copies(self, parcel: Parcel, data: bytes, expects_failures: bool = False) -> Parcel:
+    def _allot_copies(self, parcel: Parcel, expects_failures: bool = False) -> Parcel:
         """Let parcel be copied from now on, if this node expects failures.
 
         Copies of a Grant with its model would each start a fork.
@@ -199,7 +199,7 @@ class BundleForwarder:
         expects_failures |= any(record.is_outage for record in self.bundle_queue.failures)
         if not expects_failures or parcel.failure_count >= MAX_FAILURE_COUNT:
             return parcel
-        count = 1 if _is_grant_with_model(parcel, data) else COPY_COUNTS[parcel.kind]
+        count = 1 if parcel.has_model else COPY_COUNTS[parcel.kind]
         return replace(parcel, spare_copies=tuple(range(1, count)))
 
     def build_parcels(
@@ -304,7 +304,7 @@ class BundleForwarder:
         if (parcel.bundle, parcel.destination) in bundle_queue.delivered:
             return []
         if parcel.destination != self.node:
-            parcel = self._allot_copies(build_forwarded_header(parcel, self.time_s), data)
+            parcel = self._allot_copies(build_forwarded_header(parcel, self.time_s))
             ignored = tuple(record for record in bundle_queue.failures if record not in carried)
             if ignored and parcel.is_ground_traffic:
                 parcel = replace(parcel, failures=encode_failures(bundle_queue.failures))
@@ -357,9 +357,9 @@ class BundleForwarder:
         has_last_hop_failed = call.is_sent and len(parcel.route) == 1
         if parcel.is_leadership_transfer or not (may_open and has_last_hop_failed):
             parcels = yield from self.outbox.build_rerouter().reroute_failed_parcel(
-                self._allot_copies(parcel, data), call, record
+                self._allot_copies(parcel), call, record
             )
-            if parcels and not (may_open and _is_late_grant(parcel, parcels[0], data)):
+            if parcels and not (may_open and _is_late_grant(parcel, parcels[0])):
                 for rerouted in parcels:
                     self.outbox.enqueue_parcel(rerouted, data)
                 return []
@@ -441,17 +441,11 @@ def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float
     return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
 
 
-def _is_grant_with_model(parcel: Parcel, data: bytes) -> bool:
-    if parcel.kind != "Grant" or parcel.count > 1:
-        return False
-    return cast("Grant", join_fragments([data])).has_model
-
-
-def _is_late_grant(parcel: Parcel, rerouted: Parcel, data: bytes) -> bool:
+def _is_late_grant(parcel: Parcel, rerouted: Parcel) -> bool:
     """A second retry counts as late."""
     delay_s = get_arrival_s(rerouted) - get_arrival_s(parcel)
     is_late = delay_s > MAX_GRANT_DELAY_S or rerouted.retry_count > 1
-    return is_late and _is_grant_with_model(parcel, data)
+    return is_late and parcel.has_model
 
 
 def _get_head_hash(bundle: AnyBundle) -> bytes:

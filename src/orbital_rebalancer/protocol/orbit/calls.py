@@ -65,6 +65,8 @@ class Parcel(msgspec.Struct, frozen=True):
     """The encoded FailureRecords of its last node. The header's charge covers them."""
     committed_checkpoint: str = ""
     """See Acknowledge. It is set along with spare_copies, and is that of its last node."""
+    has_model: bool = False
+    """Whether it is a whole Grant with which a satellite can lead. A relay reads no data."""
     copy: int = 0
     spare_copies: tuple[int, ...] | None = None
     """The values of copy that this parcel may give out. None until a node expects failures."""
