@@ -114,6 +114,26 @@ def test_commit_does_not_split_a_line(host):
     assert host.list_epochs() == [0, 1]
 
 
+@pytest.mark.parametrize("written_share", [0, 0.2, 0.5, 0.99, 1])
+def test_kill_during_a_commit_neither_repeats_nor_loses_an_event(host, monkeypatch, written_share):
+    """The checker takes a repeated event for an action without a charge."""
+
+    def write_until_killed(descriptor, data, write=os.write):
+        write(descriptor, data[: round(written_share * len(data))])
+        raise KeyboardInterrupt
+
+    killed, relay, other = (host.open_writer() for _ in range(3))
+    stage_events(killed, 0, 1)
+    stage_events(other, 2)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(os, "write", write_until_killed)
+        killed.stop_staging()
+    relay.write(EpochStarted(1, 9))
+    stage_events(other, 3)
+    other.stop_staging()
+    assert [epoch for epoch in host.list_epochs() if epoch != 9] == [0, 1, 2, 3]
+
+
 def test_commits_free_the_stage(host):
     writer = host.open_writer()
     for first in range(0, 10_000, 1000):

@@ -15,6 +15,7 @@ import fcntl
 import mmap
 import os
 from collections.abc import Callable
+from itertools import dropwhile
 from pathlib import Path
 
 from orbital_rebalancer.base.files import sync_path
@@ -23,16 +24,21 @@ from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter, sync_history_forever
 from orbital_rebalancer.storage.disk import DirectoryDisk
 
+_COMMITTED, _MOVE_START = range(2)
+"""The end of the committed bytes in the stage, and the history's size before an unfinished move."""
+_NO_MOVE = -1
+
 
 class HistoryStage:
-    """Created by the launcher before its forks. They open path, and share committed_count."""
+    """Created by the launcher before its forks. They open path, and share offsets."""
 
     def __init__(self, history_path: Path, gauge_path: Path) -> None:
         self.history_path, self.gauge_path = history_path, gauge_path
         self._file = open_unnamed_file()
         self.path = f"/proc/{os.getpid()}/fd/{self._file.fileno()}"
-        self.committed_count = memoryview(mmap.mmap(-1, 8)).cast("q")
-        """Its one element is the number of the stage's bytes that the history has."""
+        self.offsets = memoryview(mmap.mmap(-1, 16)).cast("q")
+        """See _COMMITTED and _MOVE_START."""
+        self.offsets[_MOVE_START] = _NO_MOVE
 
     def close(self) -> None:
         self._file.close()
@@ -43,7 +49,7 @@ class StagingWriter(HistoryWriter):
 
     def __init__(self, stage: HistoryStage) -> None:
         super().__init__(stage.history_path)
-        self._stage, self._committed_count = stage, stage.committed_count
+        self._stage, self._offsets = stage, stage.offsets
         self._stage_descriptor = os.open(stage.path, os.O_RDWR | os.O_APPEND)
         self._gauge_descriptor = os.open(stage.gauge_path, os.O_RDWR | os.O_CREAT, 0o644)
         self._own_count = self._measure_stage()
@@ -93,13 +99,13 @@ class StagingWriter(HistoryWriter):
         self.is_staging = False
 
     def _commit_until(self, byte_count: int) -> None:
-        if self._committed_count[0] >= byte_count:
+        if self._offsets[_COMMITTED] >= byte_count:
             return
         byte_count = self._measure_stage()  # The debits of these events precede the sync.
         self._sync_gauges()
         fcntl.lockf(self._stage_descriptor, fcntl.LOCK_EX)
         try:
-            if (first := self._committed_count[0]) < byte_count:
+            if (first := self._offsets[_COMMITTED]) < byte_count:
                 self._move_events(first, byte_count)
         finally:
             fcntl.lockf(self._stage_descriptor, fcntl.LOCK_UN)
@@ -111,14 +117,26 @@ class StagingWriter(HistoryWriter):
             self._is_name_durable = True
 
     def _move_events(self, first: int, stop: int) -> None:
-        """A kill before committed_count is set repeats these events, like a repeated epoch."""
-        offset = first - first % mmap.PAGESIZE
+        offsets, offset = self._offsets, first - first % mmap.PAGESIZE
         with mmap.mmap(self._stage_descriptor, stop - offset, offset=offset) as pages:
             end = max(pages.rfind(b"\n") + 1, first - offset)  # Another writer may be in a line.
-            super()._append_lines(b"\n" + pages[first - offset : end])
-            self._committed_count[0] = offset + end
+            lines = pages[first - offset : end]
+            if offsets[_MOVE_START] == _NO_MOVE:
+                offsets[_MOVE_START] = os.lseek(self._descriptor, 0, os.SEEK_END)
+            else:
+                lines = self._drop_moved_lines(lines)
+            super()._append_lines(b"\n" + lines)
+            offsets[_COMMITTED] = offset + end
+            offsets[_MOVE_START] = _NO_MOVE
             with contextlib.suppress(OSError):  # It only frees the memory.
                 pages.madvise(mmap.MADV_REMOVE, 0, end - end % mmap.PAGESIZE)
+
+    def _drop_moved_lines(self, lines: bytes) -> bytes:
+        """After the kill of a writer within a move. A repeated event would be a second action."""
+        with self._stage.history_path.open("rb") as file:
+            file.seek(self._offsets[_MOVE_START])
+            moved = {b"", *file.read().splitlines()}
+        return b"".join(line + b"\n" for line in dropwhile(moved.__contains__, lines.splitlines()))
 
     def close(self) -> None:
         os.close(self._stage_descriptor)
