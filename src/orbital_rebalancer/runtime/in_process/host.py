@@ -35,6 +35,7 @@ from orbital_rebalancer.runtime.replication.tensor_replication import (
     verify_log_version,
     write_tensor_files,
 )
+from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import AccountCopy
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -57,6 +58,7 @@ class _Satellite(SatelliteNode):
     def __init__(self, loop: "InProcessHost", satellite: int, is_fresh: bool) -> None:
         self.send_frame, self.send_notification = loop.send_frame, loop.send_notification
         self.build_leader_config = lambda: loop.leader_config
+        self._unbuilt_faults: list[Fault] | None = None
         self._batch, self._gauge_path = loop.sync_batch, loop.gauge_path
         super().__init__(loop.host, satellite, loop.history, loop.spill_buffer, loop.state_copies)
         self._start_machine(loop.contacts.read_row, is_fresh)
@@ -69,8 +71,20 @@ class _Satellite(SatelliteNode):
         super().write_gauge(gauge, account_copy)
         self._batch.add_path(self._gauge_path)
 
-    def arm_faults(self, gate: FaultGate) -> None:
-        self._gate = gate
+    def arm_faults(self, faults: list[Fault]) -> None:
+        """The gate is built when it is needed, since few satellites act between two boundaries."""
+        self._unbuilt_faults = faults
+
+    def get_gate(self) -> FaultGate:
+        if (faults := self._unbuilt_faults) is not None:
+            self._gate = self._host.job.build_gate(faults, self._satellite)
+            self._unbuilt_faults = None
+        return super().get_gate()
+
+    def admit_effect(self, effect: effects.Effect) -> bool:
+        if self._unbuilt_faults is not None:
+            self.get_gate()
+        return super().admit_effect(effect)
 
     @property
     def executor(self) -> SatelliteExecutor:
@@ -216,5 +230,5 @@ class InProcessHost(InProcessLoop):
                 continue
             if satellite not in self.children:
                 self.children[satellite] = _Satellite(self, satellite, is_fresh=False)
-            self.children[satellite].arm_faults(self.job.build_gate(boundary.armed, satellite))
+            self.children[satellite].arm_faults(boundary.armed)
         return boundary, self._injector.schedule.build_timeline(count)
