@@ -181,6 +181,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [serial-work](serial-work.md): The parts of a run that use one core.
 - [work-around-the-rounds](work-around-the-rounds.md): The work before the first round and after the last.
 - [round-path](round-path.md): A satellite's CPU time and syncs in one round.
+- [group-commit](group-commit.md): One sync for a host's debits and one for its client states, and what still limits a run's time.
 - [local-step](local-step.md): A training step on very few tiles.
 - [sgd-step](sgd-step.md): The kernels of the SGD step.
 - [satellite-memory](satellite-memory.md): The private memory of a satellite process.

@@ -70,6 +70,8 @@ Those runs turned out to have an unlimited number of BLAS threads. This repetiti
 Real processes thus lose about 4%, and the in-process engine about 5 s or a quarter, of which the first syncs of 600 stores are a part. A job with scheduled faults
 also syncs each account in turn, which was not measured. The experiment on three machines was not repeated.
 
+[A group commit](../group-commit.md) has since replaced the syncs of small states by one for each host.
+
 ## What is left
 Once a scheduled fault has damaged a satellite's disk, a later real loss of its client state is attributed to that fault, like any
 other corrupt file of that store. An in-process run of format 8 that lost power is still refused.

@@ -250,10 +250,10 @@ time in which its observer ran. After any exit below, `resume` continues the run
 A host is slow in a round if it needs more than `T` / 2, and five times as long as the other hosts. A factor of
 1.5 is enough if its satellites were blocked five times as long as the others, because CPU load cannot cause that.
 
-Before a satellite acts, it syncs the debit to its battery gauge, which lies outside its directory. It therefore forgets no debit,
-even if it loses its disk together with its host's power. The same write holds a copy of the journal's newest account, so a usual
-round needs one sync. An algorithm's state on a satellite is synced after every 128 KiB. A power loss can undo the rounds since then,
-and training continues from the older state.
+Before a satellite acts, it writes the debit to its battery gauge, which lies outside its directory. The gauge is synced before the action
+is recorded, is stored, or reaches the leader or another host. A satellite therefore forgets no debit of such an action, even if it loses its disk
+together with its host's power. The same write holds a copy of the journal's newest account. An algorithm's state on a satellite is durable
+before its round's report reaches the leader or another host. Without scheduled faults, a host's satellites [share these syncs](../group-commit.md).
 
 SIGKILL keeps the page cache, so a missing sync shows only in a
 real power loss or the simulator.
