@@ -179,6 +179,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [where-the-time-goes](where-the-time-goes.md): A profile of the main job.
 - [wall-clock-time](wall-clock-time.md): The first work on the time and memory of a run.
 - [serial-work](serial-work.md): The parts of a run that use one core.
+- [hop-batches](hop-batches.md): Running the parcels' hops between two epochs together.
 - [work-around-the-rounds](work-around-the-rounds.md): The work before the first round and after the last.
 - [round-path](round-path.md): A satellite's CPU time and syncs in one round.
 - [group-commit](group-commit.md): One sync for a host's debits and one for its client states, and what still limits a run's time.

@@ -169,6 +169,8 @@ A sync takes 1.3 ms while 600 satellites share the disk, whatever the scheduler 
 
 ## What stands in the way
 
+This section precedes the [batches of hops](hop-batches.md), which replaced the early charge.
+
 **The hops.** One traced epoch had 11 hops in 140 ms, and 7 of them, with 100 ms, were the one chain of a checkpoint. Running independent
 chains at once would thus gain at most 40 ms. It would also need a new rule for `resume`, which takes a hop that is overdue for the sign of an old disk.
 A hop is four steps in a row: the charge (0.9 ms), the sender's debit (1.9), the receiver's debit and custody (2.5 to 7), and the acknowledgement (1.3).

@@ -147,11 +147,11 @@ def test_relay_gets_the_omitted_data_if_the_batch_ends_there(job, planner, monke
 
 
 @pytest.mark.simulated
-def test_relay_that_knows_of_an_outage_can_read_a_grant(job, planner, monkeypatch):
+def test_relay_that_expects_failures_changes_a_header_within_a_batch(job, planner, monkeypatch):
     @wrap_function(monkeypatch, BundleForwarder, "_allot_copies")
-    def expect_failures(original, forwarder, parcel, data, *arguments):
+    def expect_failures(original, forwarder, parcel, *arguments):
         is_relayed_grant = parcel.kind == "Grant" and forwarder.node == 2
-        return original(forwarder, parcel, data, *([True] if is_relayed_grant else arguments))
+        return original(forwarder, parcel, *([True] if is_relayed_grant else arguments))
 
     assert_batches_change_nothing(job, planner)
 

@@ -24,7 +24,7 @@ from orbital_rebalancer.protocol.orbit.hop_forecast import PredictedHop
 from orbital_rebalancer.records.facts import BatchedHop
 
 _UNREAD_KINDS = "Replication", "Report"
-"""The large bundles. A relay does not read them, as it may read a Grant."""
+"""The large bundles of every epoch. A relay must not read their data, which may be omitted."""
 
 CallSatellites = Callable[[dict[int, calls.BatchCall]], Effects[dict[int, calls.Reply | None]]]
 """Sends the calls at once, and returns the replies by satellite. None stands for a failure."""
