@@ -58,7 +58,7 @@ A commit holds a lock only while it moves the events, and not during its sync. A
 - **A repeated event is not harmless.** The first version let a kill between the append to the history and the update of the stage's offset repeat the events, "like a repeated epoch".
   An experiment that appended every block twice gave `uncharged-repeat` for each satellite. A commit now notes the history's size first, and the next one drops the lines that follow it there.
   Three jobs of 60 satellites with 19 kills at that point, after half of the write or all of it, then passed `check`.
-- **Each relayed chunk of tiles committed at first.** The handlers of `water_only`'s 14,910 chunks then took 187 to 267 s instead of 12. Only the receiver's sync commits now, and they take 33 to 67 s.
+- **Each relayed chunk of tiles committed at first.** The handlers of `water_only`'s 14,910 chunks then took 187 to 267 s. Only the receiver's sync commits now, and they take 33 to 67 s. Without any group commit they took 12 s, on another machine, since the plan's handler had synced.
 
 ## The gain of each change
 
@@ -99,7 +99,7 @@ That did not repeat on another machine, and its cause is unknown.
 ## What stands in the way
 
 **The rounds of `ocean`** now take about 110 ms: 75 for the descent, and 35 for the chain of 33 reports. Their CPU time alone would fill 32 cores for 55 ms.
-The descent did not shorten even when no training ran beside it. In the first 30 epochs, 6 synced all journals, and about half opened connections for a new tree. Their shares were not measured.
+Delaying the training did not shorten the descent. In the first 30 epochs, 6 synced all journals, and about half opened connections for a new tree. Their shares were not measured.
 
 **The start and the end** take about 7 s. No step has over 1.5 s, and each one's profile is flat. The first search of `water_only` adds 2.3 s.
 
