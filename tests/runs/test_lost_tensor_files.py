@@ -75,6 +75,7 @@ def test_extension_trains_on_without_the_lost_tiles_of_the_ground(tmp_path):
     assert extended["round_count"] > summary["round_count"]
     tile_count = len(safetensors.numpy.load(content)["tile_ids"])
     assert extended["missing_tile_counts"] == {"ground": tile_count}
+    assert f" {tile_count} missing tiles" in extended["reason"]
     path.write_bytes(content)
     summary = run_json_command("resume", directory, "--check")
     assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})

@@ -101,7 +101,8 @@ class LogSummary:
 
     def _explain_finish(self, finish: Finish, missing: MissingTiles) -> str:
         """Return finish.reason, with the cause if the run's second half committed no round."""
-        reason = replace_missing_count(finish.reason, int(missing.ownership.counts[1].sum()))
+        missing_count = missing.ownership.counts[1].sum() + missing.ownership.missing_ground_count
+        reason = replace_missing_count(finish.reason, int(missing_count))
         if finish.status == "reached":
             return reason
         scenario = self._reader.scenario

@@ -197,9 +197,10 @@ def test_satellites_without_a_plan_need_less_memory_and_disk():
     ids=["moves", "ground"],
 )
 def test_estimates_cover_the_measured_peaks_of_large_tiles(
-    tmp_path, settings, memory_mib, disk_mib
+    tmp_path, monkeypatch, settings, memory_mib, disk_mib
 ):
-    """The measurements are those of journal/bugs/memory-of-tiles.md."""
+    """The measurements are those of journal/bugs/memory-of-tiles.md, on two cores."""
+    monkeypatch.setattr(model_workers, "get_core_count", lambda: 2)
     report = validate_inputs(
         load_inputs(load_scenario(write_scenario(tmp_path, settings))), tmp_path
     )
