@@ -349,6 +349,8 @@ def _apply_failures(
         if record.factor:
             durations_s[is_link] /= record.factor
         else:
+            if record.second >= ground:  # passes are scarce, so each new one is tried
+                is_link &= rows["start_s"] <= request.ready_s
             starts_s[is_link] = np.maximum(starts_s[is_link], record.expiry_s)
     expiries_s[request.destination] = 0.0
     np.maximum(starts_s, expiries_s[window.targets], out=starts_s)

@@ -185,7 +185,7 @@ class BundleForwarder:
 
     def _post_parcel(self, parcel: Parcel, data: bytes, routing: Routing) -> None:
         parcel = replace(parcel, failures=encode_failures(routing.failures))
-        if not routing.allows_copies:
+        if not routing.allows_copies and parcel.count == 1:  # fragments would count as copies
             parcel = replace(parcel, spare_copies=())
         self.outbox.enqueue_parcel(self._allot_copies(parcel, routing.expects_failures), data)
 
