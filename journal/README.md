@@ -191,3 +191,4 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [planning-time](planning-time.md): The time of forecasts and of the first plan.
 - [check-speed](check-speed.md): The time of `check` and `report`.
 - [ten-thousand-satellites](ten-thousand-satellites.md): A run of 10,476 satellites on 70 machines.
+- [large-fleet-to-its-end](large-fleet-to-its-end.md): 15,000 satellites with faults on eight machines, and `water_only` on three.

@@ -114,3 +114,5 @@ restarted, the gaps were 48, 69 and 37 s. An earlier start on faster machines ha
 
 The first start also showed that under scheduled faults every satellite read the whole contact table, 17 MB each and 250 GB in all. It now maps the
 file. That gain was not measured by itself. Each host also keeps an idle connection to every remote satellite to find filtered ports, which took 15% of a core.
+
+[A later entry](large-fleet-to-its-end.md) runs this job to its end.

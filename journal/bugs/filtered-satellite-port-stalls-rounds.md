@@ -11,5 +11,6 @@
   ports, none occurred in 60 s, before or after the change. One run with 12% loss on the launcher's port too had
   one exclusion, probably from late heartbeats. Delay was not tested.
 - **Cost:** a host keeps one idle connection per remote satellite, up to `ulimit -Hn`. A filter that appears
-  during a run is found after about 12 s instead of 7 s, by the timeouts. Coordinators' ports have [their own fix](filtered-coordinator-port-stalls-rounds.md).
+  during a run is found after about 12 s instead of 7 s, by the timeouts, and [later in a fleet of thousands](../large-fleet-to-its-end.md#the-changes).
+  Coordinators' ports have [their own fix](filtered-coordinator-port-stalls-rounds.md).
 - **Test:** `test_heartbeats_fill_a_segment_and_need_each_satellite_port` in `tests/runtime/hosts/test_path_faults.py`.
