@@ -68,7 +68,8 @@ class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     """With expects_failures, the relays of another copy. Each counts as several."""
     may_ignore_outages: bool = True
     """Whether a route may try the recorded outages, which may have ended, to save much time."""
-    allows_copies: bool = True
+    max_copy_wh: float = float("inf")
+    """The bundle may be copied if its routes cost at most this."""
     latest_s: float = float("inf")
     """The search may ignore the routes that arrive later."""
 
@@ -86,8 +87,9 @@ class Routing(msgspec.Struct, frozen=True, tag=True):
     """Of each route."""
     failures: tuple[FailureRecord, ...] = ()
     expects_failures: bool = False
+    """Both are those of the request."""
     allows_copies: bool = True
-    """These three are those of the request."""
+    """See RouteRequest.max_copy_wh."""
 
     @property
     def energy_wh(self) -> float:

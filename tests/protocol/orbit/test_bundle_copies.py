@@ -83,9 +83,10 @@ def test_no_copies_without_failures(tmp_path):
 
 
 @pytest.mark.simulated
-@pytest.mark.parametrize(("budget_wh", "has_copies"), [(1000, True), (3, False)])
+@pytest.mark.parametrize(("budget_wh", "has_copies"), [(1000, True), (5, False)])
 def test_only_an_ample_budget_allows_copies(tmp_path, budget_wh, has_copies):
-    job = build_carrier_job(tmp_path, **{"training.energy_budget_wh": budget_wh})
+    settings = {"training.energy_budget_wh": budget_wh, "training.model_bytes": 1e8}
+    job = build_carrier_job(tmp_path, **settings)
     cluster = run_job(job, [EARLY_CRASH])
     parcels = list_parcels(cluster, "Report")
     late_parcels = [item for item in parcels if get_posting_time_ms(item.bundle) > 30_000]

@@ -3,6 +3,7 @@
 import pytest
 from support.table_jobs import (
     ORBIT_JOB,
+    SMALL_JOB,
     build_crosslink,
     build_mesh,
     build_pass,
@@ -54,4 +55,24 @@ def test_checkpoints_avoid_a_relay_with_low_income(tmp_path):
         "training.horizon_s": 2500,
     }
     faults = [(25, "low_income", "sat3", 30_000, 0.17)]  # 10.25 W for an idle load of 10 W
+    assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target
+
+
+def test_relay_keeps_the_checkpoints_whose_entries_no_later_one_has(tmp_path):
+    """The entries between two passes are larger than a checkpoint. No report uses the dead link."""
+    contacts = [*build_mesh(range(4)), build_pass(0, 0, 0, 10)]
+    contacts += [build_pass(0, 3, start_s, start_s + 15) for start_s in range(300, 3000, 300)]
+    settings = SMALL_JOB | {
+        "constellation.period_s": 5700,
+        "data.skew": "iid",
+        "data.tiles_per_satellite": 100,
+        "planner.policy": "none",
+        "training.aggregator": "orbit",
+        "training.model_bytes": 1e5,
+        "training.samples_per_round": 32,
+        "training.tiles_per_s": 3,
+        "training.target_accuracy": 0.45,
+        "training.horizon_s": 400,
+    }
+    faults = [(20, "link_drop", "sat0;sat2", 3000)]
     assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target

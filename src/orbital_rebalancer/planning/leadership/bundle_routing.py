@@ -123,6 +123,7 @@ def _route_fragments(
     hops["end_s"] = bits / rows["rate_bps"]
     route_hops = (hops[first:stop] for first, stop in pairwise([0, *accumulate(map(len, routes))]))
     loads = (world.energy.build_loads(part, np.zeros(0, TRAINING)) for part in route_hops)
+    energies_wh = tuple(map(sum_energy_wh, loads))
     ready_s = np.zeros(len(rows))
     for record in request.failures:
         is_delayed = _select_delayed(record, rows, ends_s - hops["end_s"])
@@ -132,12 +133,12 @@ def _route_fragments(
     return Routing(
         tuple(tuple(contact for contact, _ in route) for route in routes),
         float((ends_s + rows["light_s"]).max()),
-        tuple(map(sum_energy_wh, loads)),
+        energies_wh,
         free_s,
         tuple(tuple(islice(planned_hops, len(route))) for route in routes),
         request.failures,
         request.expects_failures,
-        request.allows_copies,
+        sum(energies_wh) <= request.max_copy_wh,
     )
 
 

@@ -60,8 +60,8 @@ COPY_COUNTS = {
     "CheckpointOrder": 8,
 }
 """By kind, the most copies of a bundle that exist at once. Nobody trains during the last three."""
-COPY_BUDGET_SHARE = 0.25
-"""New bundles get no copies once their origin knows this share of the budget to be spent."""
+COPY_BUDGET_SHARE = 0.002
+"""A bundle gets no copies if its route costs more than this share of the remaining budget."""
 MAX_GRANT_DELAY_S = 20.0
 """A relay leads in place of the holder if a Grant with its model would be later by more."""
 MAX_INBOX_BUNDLE_COUNT = 16
@@ -112,9 +112,8 @@ class BundleForwarder:
         suspects = tuple(state.suspects.nonzero()[0].tolist())
         is_checkpoint = destination == self._ground and bundle.tensors
         request = replace(request, suspects=suspects, dead_links=state.dead_links)
-        request = replace(
-            request, allows_copies=state.spent_wh < COPY_BUDGET_SHARE * self._budget_wh
-        )
+        remaining_wh = self._budget_wh - state.spent_wh
+        request = replace(request, max_copy_wh=COPY_BUDGET_SHARE * remaining_wh)
         return replace(request, spare_wh=spare_wh if is_checkpoint else None)
 
     def _add_known_failures(
@@ -149,7 +148,12 @@ class BundleForwarder:
         return routing.arrival_s
 
     def post_bundle(
-        self, destination: int, bundle: Bundle, routing: Routing, depositary: int | None = None
+        self,
+        destination: int,
+        bundle: Bundle,
+        routing: Routing,
+        depositary: int | None = None,
+        has_all_entries: bool = False,
     ) -> str:
         """Queue an equal part of bundle for each route of routing. Return its name, or ""."""
         bundle_queue, count = self.bundle_queue, len(routing.routes)
@@ -179,6 +183,7 @@ class BundleForwarder:
                 depositary=depositary,
                 planned_hops=routing.planned_hops[index],
                 has_model=count == 1 and isinstance(bundle, Grant) and bundle.has_model,
+                has_all_entries=count == 1 and has_all_entries,
             )
             self._post_parcel(parcel, data, routing)
         return name

@@ -67,6 +67,8 @@ class Parcel(msgspec.Struct, frozen=True):
     """See Acknowledge. It is set along with spare_copies, and is that of its last node."""
     has_model: bool = False
     """Whether it is a whole Grant with which a satellite can lead. A relay reads no data."""
+    has_all_entries: bool = False
+    """Whether it is a whole Report that the ground can commit without any earlier one."""
     copy: int = 0
     spare_copies: tuple[int, ...] | None = None
     """The values of copy that this parcel may give out. None until a node expects failures."""

@@ -112,8 +112,12 @@ class LeaderOutbox:
     ) -> float:
         """Return the planned arrival, which is infinite without a route."""
         self._leader_state.bundle_energy_wh += routing.energy_wh
-        self._forwarder.post_bundle(destination, bundle, routing, depositary)
+        has_all_entries = isinstance(bundle, Report) and self._has_all_entries(bundle)
+        self._forwarder.post_bundle(destination, bundle, routing, depositary, has_all_entries)
         return routing.arrival_s
+
+    def _has_all_entries(self, report: Report) -> bool:
+        return report.parent_hash == self._replica.renewal.head_hash
 
     def _send_bundle(self, destination: int, bundle: Bundle) -> Effects[float]:
         routing = yield from self._forwarder.route_bundle(destination, bundle, self._replica.state)
@@ -349,7 +353,7 @@ class LeaderOutbox:
     def _is_route_uncertain(self, routing: Routing) -> bool:
         """Whether a checkpoint may arrive far later than planned, so that any may be the last.
 
-        Every due one is then sent, and the relays keep the newest.
+        Every due one that has all entries is then sent, and the relays keep the newest.
         """
         if not (routing.expects_failures and routing.allows_copies and len(routing.routes) == 1):
             return False
@@ -362,7 +366,8 @@ class LeaderOutbox:
             return
         report = self._repeat_entries(report) if report.tensors else report
         routing = yield from forwarder.route_request(request := self._build_request(report))
-        may_skip = bool(report.tensors) and not self._is_route_uncertain(routing)
+        is_replaceable = self._is_route_uncertain(routing) and self._has_all_entries(report)
+        may_skip = bool(report.tensors) and not is_replaceable
         if report.tensors and not may_skip:
             routing = yield from forwarder.route_request(request := replace(request, free_s={}))
         if downlink.in_flight and may_skip:

@@ -159,14 +159,14 @@ class ParcelOutbox:
             outbox[outbox.index(twin)] = replace(twin, spare_copies=spares)
             self.replace_parcel(parcel, [])
             return
-        if parcel.is_checkpoint and parcel.destination == self._ground:
-            kept_count = TARGET_STREAK
-        elif parcel.kind in ("Heartbeat", "Notice") and self._node != self._ground:
-            kept_count = 1
-        else:
-            return
         rivals.sort(key=lambda other: get_posting_time_ms(other.bundle))
-        self._drop_waiting_parcels(rivals[:-kept_count])
+        if parcel.is_checkpoint and parcel.destination == self._ground:
+            # The oldest one that stays must have the entries of those that are dropped.
+            candidates = enumerate(rivals[: 1 - TARGET_STREAK])
+            first = max((index for index, other in candidates if other.has_all_entries), default=0)
+            self._drop_waiting_parcels(rivals[:first])
+        elif parcel.kind in ("Heartbeat", "Notice") and self._node != self._ground:
+            self._drop_waiting_parcels(rivals[:-1])
 
     def _drop_waiting_parcels(self, parcels: list[Parcel]) -> None:
         for key in [parcel.key for parcel in parcels]:
