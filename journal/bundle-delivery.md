@@ -13,8 +13,8 @@ Each parcel took one route, found every failed relay by itself, and avoided it f
 | Routes | A node that has heard of an outage within an hour adds 6 s for each relay after a route's first wait. A waiting parcel is routed again when a record covers its route, or ends. | `parcel_outbox.py` |
 | Retries | If the detour is two minutes later, the hop is tried again after 1, 4, 16 and 60 s, for as long as the detour can wait. Otherwise a spare copy stays for that. | `rerouting.py` |
 | Copies | A parcel has spare copies: 3 for a report, 1 for a heartbeat or renewal, and 7 for the bundles of a rescue. Where it is about to wait, half of them take another route. | `rerouting.py` |
-| Duplicates | Copies merge on one contact. A relay keeps an origin's newest heartbeat and three checkpoints. Headers name the last committed checkpoint, which ends the older parcels. | `parcel_outbox.py` |
-| Checkpoints | While its route waits for a contact, the leader skips no checkpoint in favor of a later one. | `leader_outbox.py` |
+| Duplicates | Copies merge on one contact. A relay keeps an origin's newest heartbeat, and three checkpoints if those have all entries. Headers name the last committed checkpoint, which ends the older parcels. | `parcel_outbox.py` |
+| Checkpoints | While its route waits for a contact, the leader skips no checkpoint with all entries in favor of a later one. | `leader_outbox.py` |
 | Timeouts | A hop ends after four times its expected duration if the link is that much slower, or has no carrier. | `link_occupancy.py` |
 | First lease | A relay leads if the Grant would be over 20 s late. | `bundle_forwarder.py` |
 
@@ -22,7 +22,7 @@ Each parcel took one route, found every failed relay by itself, and avoided it f
 sends hardly any copies, and a fleet without failures sends none.
 
 **Not copied.** A leadership transfer usually has one hop, and a Grant with its model lets any satellite lead, so each copy of either would start a fork.
-The fragments of a large bundle already use all downlinks and their energy. Copies end when a quarter of a budget is spent.
+The fragments of a large bundle already use all downlinks and their energy. Under a budget, a bundle that costs over 0.2% of the remainder has no copies.
 
 `check` follows each copy by its own key, so each needs its own debits at both ends. Parcels and queues have new fields with defaults, and `ParcelSent` has `copy`.
 
@@ -53,22 +53,23 @@ Any change moves the leader onto other outages, so one seed varies about twofold
 | No skipped checkpoints; newest three; commits without earlier reports | 980 | 629 | 2,404 | 990 | 425 | 534 | 2,439 | 1,319 | 991 | 1,581 | 1,852 | 1,010 | 0.74 |
 | Trial: always carry tiles after a failure | 1,933 | | 1,023 | 490 | | | 2,432 | 1,321 | 721 | 1,574 | 1,662 | 1,011 | 0.86 |
 | Trial: and search the path every 30 s | 980 | | 1,193 | 477 | | | | 750 | 991 | | 1,655 | 1,004 | 0.89 |
-| The planner's rules below, and the ground's new timeouts | 1,015 | 886 | 1,190 | 952 | 412 | 446 | stopped | 915 | 977 | | | | 0.89 over the third row |
+| Trial: the planner's rules below, and the ground's new timeouts | 1,015 | 886 | 1,190 | 952 | 412 | 446 | stopped | 915 | 977 | | | | 0.89 over the third row |
 
 ### The planner
 **A wrong guess:** that delivery was most of the loss. After the second row, the model was good enough only at 983 s (geometric mean of eleven seeds), against 185 s without faults, and delivery took 240 s.
 The outages cut the leader's chain to 2 to 6 satellites, which lack most classes, while the path search expects the whole chain. The leaders that happened to carry tiles needed 354 to 990 s, and the others 719 to 1,766 s.
 
-In a split mesh, a leader with suspects therefore multiplies the time of candidates without carried tiles by up to 3, searches its path four times as often, and doubles the expected
-way to the ground (`planning/leadership/outage_risk.py`). The last of these was not measured by itself. Carrying about doubles the energy of such a run.
+In commit 20e1ba01, a leader with suspects in a split mesh multiplies the time of candidates without carried tiles by up to 3, searches its path four times as often, and doubles the expected
+way to the ground. **It is not in the product.** Its gain is within the noise, while it about doubles the energy of a run that would not have carried tiles.
 
 ## Failures on the way
 - **Waiting for a record's expiry** delayed recovery from a 30 s partition by 120 s, and blocked the parcels behind. New bundles now try at once, and overtake a parcel in its backoff.
 - **A failed link looks like a failed relay.** Across a partition, such a record kept the ground from its only route. A completed hop now replaces the record.
 - **Ignoring records to save a long detour** made parcels oscillate between two failed relays, for up to 500 hops. Only a bundle's origin may do that now.
 - **Keeping the newest three checkpoints of all origins** let one fork evict another's.
-- **No copies under a budget** made an ample budget change the run.
+- **Keeping the newest three whatever their entries** stalled a job with a small model for good, since its reports repeat only a few entries. The independent test of the bundles found that.
+  The test is `test_relay_keeps_the_checkpoints_whose_entries_no_later_one_has`.
+- **No copies under a budget** made an ample budget change the run, and so did copies only in its first quarter.
 - **Four copies of heartbeats and renewals** were 70% of the 43,000 hops in the first 4,000 s of a run of `rings`. They now have two.
 - A relay decoded a Grant to see whether it has the model. In a batch of hops it has only a placeholder, and simulator seed 4000017 crashed.
 
-RESULTS
