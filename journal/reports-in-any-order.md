@@ -78,3 +78,23 @@ The rest is promised. A checkpoint is due after every round until round 100, eac
 | The ground uplinked a model for 809 s, although a satellite had it. | If a Grant reaches a checkpoint holder over one interval before the model could reach the planner's choice, that holder is the rescuer. A relay that has opened a Grant gets no model in that case. |
 | A late Grant starts a fork that can displace the committed one when both meet on one satellite. | A satellite that receives a leadership transfer first compares each fork with the other's renewal, and only then their samples. The model `roles` has the clause `abandoned_fork_yields`. |
 | A round that lacks one class is discarded. | Not changed. That a commit has every class of its plan is a promise, and the trial that relaxed it gained nothing in total. |
+
+## Measurements
+All runs have 1,000 tiles a satellite and use the in-process engine. A ratio is the geometric mean of the mission times over those of c596d0f1 on the same seeds, with the standard
+error of its logarithm. Mission times are deterministic, so each run was made once. The runs of `sparse` passed `check`, and contain no [copies](bundle-delivery.md).
+
+| Code | `sparse` with 15% outages | Best and worst seed | `sparse` without faults |
+|---|---|---|---|
+| Reports in any order (5c697f7a) | 0.77 ± 0.17, 7 seeds | 0.39, 1.47 | 1.07 ± 0.04, 11 seeds from 0 |
+| Also the heartbeats, timeouts and handovers (7637cd23) | 0.85 ± 0.23, 10 seeds | 0.27, 3.84 | 1.06 ± 0.04, seeds 0 to 11 |
+| Also the other leads (2aa7a419) | Not measured | | 0.99 ± 0.02, seeds 12 to 28 |
+
+**Neither gain under outages is separated from the noise.** Each change fixes its small job, but at full size the leader then meets other outages. What remains is mostly training:
+in the seed that was traced epoch by epoch, the leader often sat in a segment of two to five satellites that lacks classes.
+
+Without faults, the 29 seeds together give 1.02 ± 0.02, and 1.01 for the energy. Two of the later seeds were traced. In one, the same rounds were trained, but the checkpoint of
+round 105 had 0.849 where that of round 104 had had 0.850, and the pass ended. In the other, the rounds differed, and the accuracy stayed just below the target for longer.
+
+**`mixed_incomes` was later on all three seeds that were tried,** on commits that also have other changes: 1,499 s for 978 s, 1,657 s for 1,537 s, and 1,299 s for 1,106 s. The cause is not known.
+The first seed gives exactly the same time without the review of the standbys' links. Its plans first differ at 32 s, and the planner begins to train without pauses at 874 s instead of 479 s.
+In the third, the accuracy stays between 0.877 and 0.882 for 26 rounds, around a target of 0.88. In the second, some late checkpoints took up to 56 s instead of 24 s.
