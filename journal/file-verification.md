@@ -18,6 +18,7 @@ reading every call that opens or maps a file. A new file needs a row.
 | `segment-K.tiles` | Each record's checksum | Each read | |
 | `journal-v1`, `part-*` | Each frame's checksum, or the name's hash | Each read | |
 | `client-state-*` | Each record's CRC, and the versions in the gauge | Each read | The versions |
+| `client-state-copies` | Each slot's CRC, and the log's record that it names. A corrupt slot is ignored, and counts as damage only if the log lacks its state too. | A satellite's first round after a start | Yes |
 | `gauges` | Each slot's CRC | Each read | Yes |
 | `cameras/` | A hash | Each read | Yes |
 | `position`, `stale-releases.json`, `profile.json` | A CRC | Each read | Yes |

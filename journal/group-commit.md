@@ -25,6 +25,7 @@ A restart appends the copies to the log if a power loss has cut them. The accoun
 - **A copy names the log's last synced record, and is void without it.** So it cannot bring back the state of a replaced disk, and that loss still counts as a fault.
   The first state, and the first after a restart or a full log, is therefore synced as before.
 - **The slots are cleared before the log changes in any other way**, as in a repeated round. They would otherwise undo that change.
+- **A failed write of a copy makes the satellite sync its log instead.** A failed sync of the slots stops the run, like that of the gauges, since the report must not leave and no satellite can repair the others' states.
 - **The slots are interleaved in pieces of 1 KiB**, so that a round dirties one contiguous range. With slots of 8 KiB, a sync wrote 600 separate pages. On a busy disk it took 47 to 227 ms,
   against 8 to 50 ms for adjacent pages.
 
@@ -98,7 +99,9 @@ That did not repeat on another machine, and its cause is unknown.
 
 ## What stands in the way
 
-**The rounds of `ocean`** now take about 110 ms: 75 for the descent, and 35 for the chain of 33 reports. Their CPU time alone would fill 32 cores for 55 ms.
+[The fourth table](where-the-time-goes.md#the-fourth-table-at-8ecea834) has the result of all changes. `pairwise` gained nothing there, although its planner alone is 12% cheaper. That was not traced.
+
+**The rounds of `ocean`** take about 110 ms on a quiet machine: 75 for the descent, and 35 for the chain of 33 reports. Their CPU time alone would fill 32 cores for 55 ms.
 Delaying the training did not shorten the descent. In the first 30 epochs, 6 synced all journals, and about half opened connections for a new tree. Their shares were not measured.
 
 **The start and the end** take about 7 s. No step has over 1.5 s, and each one's profile is flat. The first search of `water_only` adds 2.3 s.

@@ -136,3 +136,46 @@ children. 34% of it they had finished. 34% of the cores were in use, and 4% in t
 
 The satellites now also sync their training state, so there are 98,000 syncs instead of 56,000, and the descent's syncs queue behind them.
 That made the syncs of the descent the first target, and the parcel hops the second.
+
+## The fourth table, at 8ecea834
+
+This is the code with [the group commits](group-commit.md) and [the batches of hops](hop-batches.md). The run took **23.4 s and 225 s of CPU time** with tracing, for 71 epochs, on 32 idle cores and with compiled bytecode.
+The limit is the same 7 s.
+
+| Phase | Total, s | 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|
+| Start | 4.4 | 4.39 s | 4.41 s | 4.42 s | All wait for 3.3 s of serial work, and for the last fork. |
+| Broadcast | 6.8 | 47 ms | 80 ms | 95 ms | It is 32 levels below the leader. |
+| Training | 0.2 | 53 ms | 85 ms | 99 ms | It got the plan last. |
+| Reduction | 2.5 | 74 ms | 103 ms | 134 ms | The leader waits for a chain of 33 reports. |
+| Serial work between epochs | 6.5 | 92 ms | 116 ms | 151 ms | Epochs with more parcel hops |
+| End and results | 1.8 | 21.46 s | 21.49 s | 21.99 s | The process that verifies the stores |
+| `check` | 0.9 | | | 23.4 s | |
+
+| Single requests | Count | Median, ms | Slowest 1%, ms |
+|---|---|---|---|
+| A plan's handler | 42,523 | 0.9 | 24.2 |
+| A training step | 41,605 | 3.6 | 31.3 |
+| A report's handler | 42,523 | 0.4 | 1.6 |
+| A sync | 11,334 | 1.1 | 38.3 |
+| An attempt at a batch of hops | 270 | 0.6 | 40.9 |
+| A single parcel hop | 138 | 7.8 | 22.8 |
+| An append to the log | 597 | 0.9 | 3.2 |
+
+Until 90% had reported, the satellites computed or sent for 3.5% of their time, were on disk for 0.1%, and waited 3.6% for a core, 44% for the plan and 15% for their
+children. 34% of it they had finished. 66% of the cores were in use, and 4% in the tail. The critical path had 83 ms of CPU time, 3 ms in syncs, 37 ms of waiting for a core, and 11 ms of wake-ups.
+
+The disk has left the rounds. What remains is the CPU time of the chains through the tree, 3.9 s of hops, and 7 s at the start and the end.
+
+These untraced runs alternated with 1e7ce313 on the same machine. They are in seconds, and in their order.
+
+| Job | Measure | 1e7ce313 | 8ecea834 | Ratio of the medians | Limit |
+|---|---|---|---|---|---|
+| `ocean` | Wall-clock | 31.3, 28.4, 29.7 | 21.1, 22.6, 20.1 | 1.41x | 1.4x |
+| | CPU | 198, 180, 195 | 185, 196, 180 | 1.06x | |
+| `water_only`, 83 and 75 rounds | Wall-clock | 40.9, 37.2, 39.7 | 27.2, 29.7, 27.9 | 1.43x | 1.4x |
+| | CPU | 260, 230, 239 | 227, 236, 229 | 1.04x | |
+| `pairwise`, 493 and 481 rounds | Wall-clock | 81.7, 78.4, 78.8 | 77.7, 79.1, 79.9 | **1.00x** | 1.4x |
+| | CPU | 85, 85, 84 | 83, 84, 143 | 1.00x | |
+
+**`pairwise` misses its limit**, and [its planner](group-commit.md#what-stands-in-the-way) stands in the way. The CPU time of its last run is unexplained. Its directory also grew from 252 to 333 MB.
