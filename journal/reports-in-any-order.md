@@ -95,6 +95,10 @@ in the seed that was traced epoch by epoch, the leader often sat in a segment of
 Without faults, the 29 seeds together give 1.02 ± 0.02, and 1.01 for the energy. Two of the later seeds were traced. In one, the same rounds were trained, but the checkpoint of
 round 105 had 0.849 where that of round 104 had had 0.850, and the pass ended. In the other, the rounds differed, and the accuracy stayed just below the target for longer.
 
-**`mixed_incomes` was later on all three seeds that were tried,** on commits that also have other changes: 1,499 s for 978 s, 1,657 s for 1,537 s, and 1,299 s for 1,106 s. The cause is not known.
+**`mixed_incomes` was later on all three seeds that were tried,** on commits that also have other changes: 1,499 s for 978 s, 1,657 s for 1,537 s, and 1,299 s for 1,106 s.
 The first seed gives exactly the same time without the review of the standbys' links. Its plans first differ at 32 s, and the planner begins to train without pauses at 874 s instead of 479 s.
 In the third, the accuracy stays between 0.877 and 0.882 for 26 rounds, around a target of 0.88. In the second, some late checkpoints took up to 56 s instead of 24 s.
+
+The first seed was then run at each commit. With 562e00cc it takes 1,118 s: the rounds keep their pace, and the accuracy needs 14 more of them just below the target. With 7637cd23 it takes 1,486 s.
+Its bundles cost the same energy, but `contact_wait_s` rises from 427 to 786 s, and `energy_wait_s` from 28 to 314 s. Most epochs before the steady phase have no round in every version,
+and that phase now starts 400 s later. Why the planner leaves those epochs empty was not traced. It looks like a weakness that any shift of the schedule exposes, but three seeds cannot show that.
