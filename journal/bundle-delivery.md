@@ -73,3 +73,41 @@ way to the ground. **It is not in the product.** Its gain is within the noise, w
 - **Four copies of heartbeats and renewals** were 70% of the 43,000 hops in the first 4,000 s of a run of `rings`. They now have two.
 - A relay decoded a Grant to see whether it has the model. In a batch of hops it has only a placeholder, and simulator seed 4000017 crashed.
 
+## On new seeds
+```text
+python benchmarks/failures DATA OUTPUT --fleet sparse --case sparse_outages --seeds 300-323
+python benchmarks/failures DATA OUTPUT --fleet rings --case rings_outages --seeds 300-307
+```
+
+**`sparse`** took at least 4.1 times as long as without faults (95% interval 3.1 to 5.4, worst seed 11.0), against a limit of 3. 2 of the 24 runs had to be stopped before the target (seed 313 at 2,700 s, seed 322 at 2,870 s), and count with those times. `check` passed on all others.
+The code is that of 9601d755 without 53a1b2bb, and most runs without faults are of a slightly earlier commit. The old code was not run on these seeds. It had 5.1 on the ten tuning seeds that it finished, and over 22 on another.
+A run with faults takes 171 s of CPU time (geometric mean of 22), against 200 s on those ten. The planner's trial took 0.89 of the time (0.74 to 1.06) and 1.8 times the energy on 15 of the new seeds.
+
+**`rings`** has no finished run. These four, which had the planner's trial, were stopped after 25 to 35 minutes each. The old code had an accuracy of 0.77 at 7,660 s on seed 0, where the announced outages take 5,149 s.
+
+| Seed | 300 | 301 | 302 | 303 |
+|---|---|---|---|---|
+| Announced (s) | 4,643 | 6,298 | 5,287 | 4,889 |
+| Stopped at (s) | 4,490 | 6,548 | 10,575 | 8,850 |
+| Accuracy then, of 0.85 | 0.64 | 0.61 | 0.84 | 0.70 |
+
+Two of them already exceed the limit of 1.5. A mission second of `rings` with outages cost two to three times the CPU time of the old code. That was not profiled.
+
+**Without faults**, six of the nine scenarios were compared with c596d0f1, on seed 300 only and with 1,000 tiles a satellite. The ratios include the other changes of the lease and the planner up to bfcb60e6.
+
+| Scenario | `ocean` | `water_only` | `fast` | `low_energy` | `sparse` | `mixed_incomes` |
+|---|---|---|---|---|---|---|
+| Time | 1.00 | 0.96 | 0.97 | 1.00 | 1.11 | 1.53 |
+| Energy | 1.00 | 0.97 | 0.97 | 1.00 | 1.04 | 1.34 |
+
+In `mixed_incomes`, the commit before this design had the same bundles and versions until it was stopped at 1,112 s, which is after the old code's end at 978 s.
+
+## What stands in the way
+**The leader's cohort.** Without faults, `sparse` has a good enough model after 185 s, mostly from rounds of 12 or more satellites. With outages, that took 983 s, of which only 44 s were such rounds.
+With the planner's trial it took 584 s on eight seeds, which alone is over twice the whole job without faults. A leader sees only its own chain, so it cannot choose the unbroken ones as the planner does with announced outages.
+
+**The way to the ground.** The longer job ends far from a station. From a random satellite, even a route that knows every outage needs 377 s, against 205 s without faults and 465 s with four copies.
+More copies can therefore gain at most 90 s, for several times the hops.
+
+**`rings`.** Outages cut each ring into arcs. The leader needs thousands of seconds to reach the satellites that meet other planes, and so does a checkpoint.
+In the old and the new code, seed 0 had fewer than 20 rounds after 2,800 s.
