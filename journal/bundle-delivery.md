@@ -59,7 +59,7 @@ Any change moves the leader onto other outages, so one seed varies about twofold
 **A wrong guess:** that delivery was most of the loss. After the second row, the model was good enough only at 983 s (geometric mean of eleven seeds), against 185 s without faults, and delivery took 240 s.
 The outages cut the leader's chain to 2 to 6 satellites, which lack most classes, while the path search expects the whole chain. The leaders that happened to carry tiles needed 354 to 990 s, and the others 719 to 1,766 s.
 
-In commit 20e1ba01, a leader with suspects in a split mesh multiplies the time of candidates without carried tiles by up to 3, searches its path four times as often, and doubles the expected
+In commit 34d30006, a leader with suspects in a split mesh multiplies the time of candidates without carried tiles by up to 3, searches its path four times as often, and doubles the expected
 way to the ground. **It is not in the product.** Its gain is within the noise, while it about doubles the energy of a run that would not have carried tiles.
 
 ## Failures on the way

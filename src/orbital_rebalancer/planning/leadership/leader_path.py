@@ -168,8 +168,6 @@ class PathModel:
     """If given, carried tiles are counted by class and region, instead of by class."""
     has_pauses: bool = False
     """Whether rounds stop at MAX_MISSED_PROGRESS without a class, instead of forgetting it."""
-    downlink_delay_ratio: float = 1.0
-    """Multiplies the time for which the finished model waits on its way to a station."""
 
     @property
     def column_counts(self) -> FloatArray | IntArray:
@@ -211,7 +209,6 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     (slot_count, count), bounds_s = timeline.labels.shape, timeline.bounds_s
     slot_s, satellites = float(bounds_s[1] - bounds_s[0]), np.arange(count)
     downlinks_s = compute_downlink_times(timeline)
-    downlinks_s += (model.downlink_delay_ratio - 1) * (downlinks_s - bounds_s[:-1, None])
     link_bps = float(np.median(timeline.graph.data)) if timeline.graph.nnz else 0.0
     progress = np.where(satellites == leader, 0.0, -np.inf)
     carried_counts = model.own_tile_counts.copy()

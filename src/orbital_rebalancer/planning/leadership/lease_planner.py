@@ -25,7 +25,6 @@ from orbital_rebalancer.planning.leadership.leader_path import (
     pauses_within_slot,
     search_leader_path,
 )
-from orbital_rebalancer.planning.leadership.outage_risk import expects_broken_chains
 from orbital_rebalancer.planning.leadership.subnets import find_subnets
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.regional_tiles import build_regional_tiles
@@ -61,13 +60,6 @@ MAX_ORBIT_COUNT = 1.5
 
 EXPIRY_SHARE = 0.25
 """Share of a path's duration after which it is planned again."""
-
-OUTAGE_EXPIRY_SHARE = 0.06
-MIN_OUTAGE_EXPIRY_SLOT_COUNT = 3
-"""The same while unseen outages are expected. A path then lasts for at least this many slots."""
-
-OUTAGE_DOWNLINK_RATIO = 2.0
-"""A checkpoint then needs this multiple of its planned time to reach a station."""
 
 MIN_REMAINING_PROGRESS = 0.2
 """A job that outlasts its prediction is assumed to need this much more."""
@@ -198,7 +190,6 @@ class LeaderPlanner:
         subnets = find_subnets(world) if rules.has_carried_tiles else None
         region_map = get_region_map(predictor) if rules.has_carried_tiles else None
         regions = build_regional_tiles(region_map, snapshot.held_counts)
-        expects_outages = expects_broken_chains(world, snapshot)
         while True:
             slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
@@ -206,8 +197,6 @@ class LeaderPlanner:
             model = replace(model, subnets=subnets, rules=rules, regions=regions)
             if has_slow_leader:  # Its transfer takes far longer than the round that it shortens.
                 model = replace(model, transfer_cost_ratio=1.0)
-            if expects_outages:
-                model = replace(model, downlink_delay_ratio=OUTAGE_DOWNLINK_RATIO)
             if rules.ends_at_horizon:
                 model = replace(model, last_departures_s=self._timely_departures_s)
             path = search_leader_path(timeline, model, snapshot.leader)
@@ -217,11 +206,7 @@ class LeaderPlanner:
         is_unfinished = subnets is None and path.finish_s >= start_s + span_s
         if is_unfinished and pauses_within_slot(timeline, model):
             path = search_leader_path(timeline, replace(model, has_pauses=True), snapshot.leader)
-        duration_s = min(path.finish_s - start_s, span_s)
-        expiry_s = start_s + max(EXPIRY_SHARE * duration_s, path.slot_s)
-        if expects_outages:
-            min_s = MIN_OUTAGE_EXPIRY_SLOT_COUNT * path.slot_s
-            expiry_s = min(expiry_s, start_s + max(OUTAGE_EXPIRY_SHARE * duration_s, min_s))
+        expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
         if path.carried_tile_count:
             round_s = self._estimate_round(demand.cost, 2, demand.min_sample_count)
             tile_s = 8 * self._scenario.data.tile_bytes / self.mesh_bps

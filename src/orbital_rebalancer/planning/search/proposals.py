@@ -11,7 +11,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.leadership.leader_path import LeaderPath, PathRules
-from orbital_rebalancer.planning.leadership.outage_risk import estimate_cohort_delay_ratio
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.search.action_search import Search
@@ -171,7 +170,6 @@ class Proposer:
 
     def _is_sooner(self, path: LeaderPath, other: LeaderPath) -> bool:
         start_s, ratio = self._snapshot.time_s, math.exp(TUNING.min_carried_tile_gain)
-        ratio /= estimate_cohort_delay_ratio(self._strategy.leaders.world, self._snapshot)
         return ratio * (path.finish_s - start_s) < other.finish_s - start_s
 
     def _search_path(self, rules: PathRules) -> LeaderPath:

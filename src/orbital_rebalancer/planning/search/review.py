@@ -7,12 +7,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
 from orbital_rebalancer.planning.leadership.isolation import is_isolation_unconfirmed
-from orbital_rebalancer.planning.leadership.outage_risk import (
-    MAX_COUNTED_SUSPECT_COUNT,
-    expects_broken_chains,
-)
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.search.actions import Decision
 from orbital_rebalancer.planning.search.selection import select_decision, select_first_decision
 from orbital_rebalancer.planning.search.strategy import is_search_blocking
 from orbital_rebalancer.planning.tuning import TUNING
@@ -35,7 +30,6 @@ def review_decision(planner: EpochScheduler, snapshot: PlannerInput, state: Plan
         state.pace = replace(state.pace, lost_s=0.0)
     is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
     is_due = is_due and not state.pending_decision and not _is_on_pace(planner, snapshot, state)
-    is_due |= not state.pending_decision and _may_need_carried_tiles(planner, snapshot, decision)
     had_lease, state.has_lease = state.has_lease, has_lease
     if has_lease or (decision.action.is_in_orbit and not (is_outdated or is_due)):
         state.path = strategy.update_path(snapshot, state)
@@ -54,16 +48,6 @@ def review_decision(planner: EpochScheduler, snapshot: PlannerInput, state: Plan
         _decide(planner, snapshot, state, is_leader_failing)
     if state.pending_decision and state.review_s <= start_s:
         state.adopt_decision(state.pending_decision, start_s)
-
-
-def _may_need_carried_tiles(
-    planner: EpochScheduler, snapshot: PlannerInput, decision: Decision
-) -> bool:
-    """Return whether estimate_cohort_delay_ratio has risen since a decision without them."""
-    if planner.scenario.planner.policy != "planned" or decision.path_rules.has_carried_tiles:
-        return False
-    has_risen = decision.suspect_count < min(snapshot.silent.sum(), MAX_COUNTED_SUSPECT_COUNT)
-    return has_risen and expects_broken_chains(planner.world, snapshot)
 
 
 def _decide(

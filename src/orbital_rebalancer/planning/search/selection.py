@@ -18,7 +18,6 @@ from orbital_rebalancer.planning.forecast.rollout import MAX_STEP_COUNT, Rollout
 from orbital_rebalancer.planning.forecast.snapshots import delay_snapshot, estimate_arrival
 from orbital_rebalancer.planning.horizon import compute_executed_share
 from orbital_rebalancer.planning.leadership.lease_energy import LeaseEnergy, predict_lease_energy
-from orbital_rebalancer.planning.leadership.outage_risk import estimate_cohort_delay_ratio
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.search.action_search import compute_overspending_cost
 from orbital_rebalancer.planning.search.actions import Decision
@@ -154,13 +153,8 @@ class Selection:
         self._max_step_count = max_step_count
         self.candidates: list[Candidate] = []
         proposer = self._build_proposer(snapshot, state, state.path.rules.excluded)
-        required_proposals, moves = proposer.list_required(), proposer.list_moves()
-        may_carry = any(item.decision.path_rules.has_carried_tiles for item in moves)
-        ratio = estimate_cohort_delay_ratio(planner.world, snapshot) if may_carry else 1.0
-        self._cohort_margin = math.log(ratio)
-        """Of each candidate without carried tiles."""
-        self.required = self._add_candidates(required_proposals, snapshot)
-        self._add_candidates(moves, snapshot)
+        self.required = self._add_candidates(proposer.list_required(), snapshot)
+        self._add_candidates(proposer.list_moves(), snapshot)
         if is_leader_failing and snapshot.leader not in (None, *state.path.rules.excluded):
             assert snapshot.leader is not None
             excluded = *state.path.rules.excluded, snapshot.leader
@@ -269,7 +263,6 @@ class Selection:
             is_change = has_other_leader or (is_change and last.decision.search_s is not None)
             skips_table = has_table_path and not decision.path_rules.follows_table
             margin = TUNING.min_change_gain * (is_change or skips_table)
-            margin += self._cohort_margin * (not decision.path_rules.has_carried_tiles)
             rollout = Rollout(self._planner, snapshot, state, self._max_step_count)
             pace = last.pace.blame_leader(excluded_count) if has_other_leader else last.pace
             candidates.append(Candidate(proposal, rollout, self._snapshot.time_s, margin, pace))
