@@ -183,3 +183,5 @@ The runs shared four cores with each other, where the ten modes took 12 minutes.
 | `unnoticed_damage`, `stopped_disks`, `handoffs`, `finish` and `disks`, whose job has no archive | bc26481d | No violation |
 | Pair 0 of seed 0 | d8e1871f | No violation in its three runs |
 | Pairs 3 and 6 | bc26481d | The same |
+| All ten modes, after the group commits and the bundles' copies | e44cfe67 | Nine had no violation. [The tenth](bugs/returned-ground-tiles-not-counted.md) showed an open bug. |
+| The first 20 cases to finish | e44cfe67 | No violation. The others were not run, or were stopped for lack of time. |
