@@ -13,7 +13,8 @@ from support.orbit_jobs import (
 from support.orbit_scripts import list_parcels, write_rows
 
 from orbital_rebalancer.protocol.orbit import bundle_forwarder
-from orbital_rebalancer.protocol.orbit.calls import get_posting_time_ms
+from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
+from orbital_rebalancer.protocol.orbit.calls import Acknowledge, get_posting_time_ms
 from orbital_rebalancer.protocol.orbit.failure_records import (
     MAX_RECORD_COUNT,
     OUTAGE_RETENTION_S,
@@ -21,9 +22,11 @@ from orbital_rebalancer.protocol.orbit.failure_records import (
     list_recoveries,
     merge_failures,
 )
+from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.log import Succession
-from orbital_rebalancer.records.routes import FailureRecord, PlannedHop
+from orbital_rebalancer.records.routes import FailureRecord, PlannedHop, Routing
 
 CARRIER_ROWS = [
     "gs0,sat0,0,3,1e9",
@@ -104,6 +107,33 @@ def test_relay_leads_if_the_first_grant_would_be_late(tmp_path):
     assert (first.leader, first.cause) == (2, "lease")
     assert first.time_s < 5
     assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("kind", ["Grant", "Report"])
+def test_bundle_that_is_posted_again_reaches_a_receiver_that_has_lost_it(tmp_path, kind):
+    config = build_carrier_job(tmp_path).build_leader_config(0)
+    origin, relay = (BundleForwarder(config, node, BundleQueue(), {}) for node in (0, 1))
+    hops = PlannedHop(0, 1, 0.0, 1.0), PlannedHop(1, 2, 0.0, 2.0)
+    routing = Routing(routes=((0, 1),), planned_hops=(hops,), expects_failures=True)
+    fragments = {0: encode((b"fields", b"tensors"))}
+
+    def relay_parcel(parcel):
+        """Return whether relay forwards parcel."""
+        list(relay.accept_parcel(parcel, fragments[0]))
+        if (forwarded := relay.find_parcel(parcel.key)) is not None:
+            list(relay.acknowledge_parcel(forwarded, Acknowledge(parcel.key, 2, [], True, True)))
+        return forwarded is not None
+
+    for time_s in 10.0, 20.0:
+        origin.bundle_queue.clock_s = relay.bundle_queue.clock_s = time_s
+        origin.post_parcels(
+            origin.build_parcels("0-0-1", kind, 1, fragments, 2), fragments, routing, 1
+        )
+        (parcel,) = origin.bundle_queue.outbox
+        origin.discard_parcels([parcel])
+        assert relay_parcel(parcel)
+        assert not relay_parcel(replace(parcel, copy=1))
 
 
 def test_records_expire_but_the_last_outage_is_retained():

@@ -245,9 +245,8 @@ class BundleForwarder:
             if parcel.key not in self.data:
                 bits = parcel.bits + 8 * ROUTE_BYTES_PER_HOP * len(route)
                 parcel = replace(parcel, bits=bits, route=route, ready_s=self.time_s, lease=lease)
-                self._post_parcel(
-                    replace(parcel, planned_hops=hops), fragments[parcel.index], routing
-                )
+                parcel = replace(parcel, planned_hops=hops, repost_s=self.time_s)
+                self._post_parcel(parcel, fragments[parcel.index], routing)
                 self.bundle_queue.free_s = routing.free_s
 
     def find_parcel(self, key: str) -> Parcel | None:
@@ -306,7 +305,7 @@ class BundleForwarder:
         self.outbox.add_failures(carried := decode_failures(parcel.failures))
         self.outbox.note_completed_hop(parcel)
         self.outbox.note_committed_checkpoint(parcel.committed_checkpoint)
-        if (parcel.bundle, parcel.destination) in bundle_queue.delivered:
+        if parcel.delivery_id in bundle_queue.delivered:
             return []
         if parcel.destination != self.node:
             parcel = self._allot_copies(build_forwarded_header(parcel, self.time_s))

@@ -77,6 +77,13 @@ class Parcel(msgspec.Struct, frozen=True):
     detour_count: int = 0
     retry_count: int = 0
     """Of its next hop."""
+    repost_s: float = 0.0
+    """When its bundle was posted again under the same name, for a receiver that lacks it."""
+
+    @property
+    def delivery_id(self) -> tuple[str, int, float]:
+        """Equal for the copies of one posting. A receiver may lose a bundle after its delivery."""
+        return self.bundle, self.destination, self.repost_s
 
     @property
     def awaits_recovery(self) -> bool:

@@ -40,8 +40,8 @@ class BundleQueue(msgspec.Struct):
     failures: FailureRecords = ()
     committed_checkpoint: str = ""
     """The newest that this node has heard of. See Acknowledge."""
-    delivered: list[tuple[str, int]] = []
-    """(bundle, destination) of the last bundles with copies that are known to have arrived."""
+    delivered: list[tuple[str, int, float]] = []
+    """Parcel.delivery_id of the last bundles with copies that are known to have arrived."""
 
 
 class ParcelOutbox:
@@ -97,7 +97,7 @@ class ParcelOutbox:
 
     def note_delivery(self, parcel: Parcel) -> None:
         if parcel.spare_copies is not None:
-            delivered = [*self._queue.delivered, (parcel.bundle, parcel.destination)]
+            delivered = [*self._queue.delivered, parcel.delivery_id]
             self._queue.delivered = delivered[-MAX_DELIVERED_COUNT:]
 
     def _list_queue(self, parcel: Parcel) -> list[Parcel]:
