@@ -15,9 +15,10 @@ A FedBuff epoch is an ordinary epoch of a ground leader: one plan, hops, debits,
 between stations and satellites, and ends when the buffer's last missing update can have arrived. So an epoch has at most one step, and every
 uplink that begins after a step carries the new version.
 
-Two things outlast an epoch:
+Three things outlast an epoch:
 
 - **An uplink** is cut into byte slices, one for each epoch. The satellite stores the prefix, and the ground stores the broadcast as a tensor file.
+- **An update** on a slow downlink is cut into slices too, each of which the ground stores ([why](bugs/fedbuff-leaves-passes-unused.md)).
 - **A training** is debited in full in the epoch in which it begins, like an open transfer. The satellite computes and stores the update at
   once, and the plan requests it only after the training's end. In a job with scheduled faults, the satellite also gets the clock of every
   epoch that the training overlaps, and returns the update only if it has run through all of them.

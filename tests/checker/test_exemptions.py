@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from support import capture_jobs, fedbuff_jobs
-from support.orbit_jobs import build_fault, get_violation_codes, wrap_function
+from support.orbit_jobs import build_fault, get_violation_codes, list_records, wrap_function
 from support.recording import Recording, get_codes
 
 from orbital_rebalancer.protocol.fedbuff.server import FedBuffServer
@@ -125,11 +125,23 @@ def test_only_a_new_term_can_lose_a_buffered_update(monkeypatch, has_restarts):
 
 @pytest.mark.simulated
 def test_update_needs_its_message_in_an_epoch_without_a_broadcast():
+    """After a lost report, a session fetches the overdue update and carries no slice."""
+
     def has_only_arrivals(commit):
         exchange = commit.exchange
         return exchange and exchange.arrivals and not (exchange.confirmed or exchange.applied)
 
-    run = record_passing_run(fedbuff_jobs.run_reference("moves"))
+    plans = list_records(fedbuff_jobs.run_reference("few_tiles"), Plan)
+    hop = next(
+        hop
+        for schedule in (plan.schedule for plan in plans)
+        for hop in schedule.hops[schedule.hops["kind"] == HopKind.REDUCE]
+        if hop["source"] in schedule.training["satellite"]
+        and hop["source"] in dict(schedule.exchange.list_completed_updates())
+    )
+    nodes, interval_s = hop[["source", "target"]].tolist(), hop[["start_s", "end_s"]].tolist()
+    faults = [build_fault("link_drop", nodes, *interval_s)]
+    run = record_passing_run(fedbuff_jobs.run_cluster("few_tiles", faults))
     plan, commit = run.find_commit(has_only_arrivals)
     run.edit_record(plan, round=None)
     satellite = commit.exchange.arrivals[0].satellite

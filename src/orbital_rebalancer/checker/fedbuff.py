@@ -34,6 +34,8 @@ class _Training:
     end_s: float
     update: BufferedUpdate | None = None
     """Set once it has arrived."""
+    sliced_byte_count: int = 0
+    """The leading bytes of the update that have arrived in earlier slices."""
 
 
 _Messages = dict[tuple[int, int, int], dict[int, float]]
@@ -129,6 +131,8 @@ class FedBuffCheck:
         for satellite in trainings:
             phrase = f"satellite {satellite} is to train without all bytes of a broadcast"
             self._report("causality", epoch, phrase)
+        for satellite, _ in outcome.slice_files:
+            self._add_slice(epoch, (satellite, requests.pop(satellite, 0)))
         arrival_s = schedule.start_s
         for update in outcome.arrivals:
             arrival_s = max(arrival_s, self._add_arrival(epoch, update, requests))
@@ -138,6 +142,20 @@ class FedBuffCheck:
             self._check_step(epoch, outcome)
             self._check_step_time(epoch, arrival_s)
         self._session_times_s[schedule.exchange.sessions["satellite"]] = schedule.deadline_s
+
+    def _add_slice(self, epoch: Epoch, key: Key) -> None:
+        """A slice continues the earlier ones, and leaves after the training of its update."""
+        schedule, training = epoch.plans[0].schedule, self._trainings.get(key)
+        assert schedule.exchange
+        first, stop = schedule.exchange.get_update_bounds(key[0])
+        subject, hops = f"a slice of the update of satellite {key[0]}", schedule.hops
+        if training is None or stop is None or not first == training.sliced_byte_count < stop:
+            self._report("contribution-not-sent", epoch, f"{subject} continues no update")
+            return
+        training.sliced_byte_count = stop
+        hops = hops[(hops["kind"] == HopKind.REDUCE) & (hops["source"] == key[0])]
+        if (hops["start_s"] < training.end_s - TIME_TOLERANCE_S).any():
+            self._report("causality", epoch, f"{subject} leaves before its training ends")
 
     def _add_arrival(self, epoch: Epoch, update: BufferedUpdate, requests: dict[int, int]) -> float:
         """Append update to the buffer, and return when it has arrived."""
@@ -365,9 +383,13 @@ class FedBuffCheck:
         outcome = (epoch.commit.exchange if epoch.commit else None) or ExchangeOutcome()
         min_byte_counts = {
             item.satellite: self._log.epochs[arrived.base_epoch - 1].count_update_bytes()
+            - arrived.sliced_byte_count
             for item in outcome.arrivals
             if (arrived := self._trainings.get(item.key))
         }
+        for satellite, first, stop in exchange.update_slices if exchange else ():
+            if stop is not None and satellite in dict(outcome.slice_files):
+                min_byte_counts[satellite] = stop - first
         for satellite, _, first, stop, _, _ in exchange.sessions.tolist() if exchange else ():
             subject, has_gap = (
                 f"epoch {number}: satellite {satellite}",
@@ -382,7 +404,9 @@ class FedBuffCheck:
                 message = f"{subject} confirms a slice of {stop - first} bytes that was not sent"
                 findings.add_missing_evidence("causality", message, history.has_gap(None, number))
             if max(updates, default=0) < min_byte_counts.get(satellite, 0):
-                message = f"{subject} has an update in the buffer, but no message carried it"
+                message = (
+                    f"{subject} has an update or a slice in the log, but no message carried it"
+                )
                 findings.add_missing_evidence("contribution-not-sent", message, has_gap)
             training = self._trainings.get((satellite, number))
             update = training.update if training else None

@@ -85,6 +85,8 @@ class SessionOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     update_epoch: int
     last_epoch: int
     """The training of the update must have run through this epoch. 0 if no fault can stop it."""
+    update_bounds: tuple[int, int | None] = (0, None)
+    """The result of Exchange.get_update_bounds."""
 
 
 class SessionReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,8 +1,9 @@
 """The records of FedBuff. In a *session*, one satellite talks directly to the ground stations.
 
 A session is one BROADCAST hop, which carries the plan and a slice of a model, and one REDUCE hop,
-which carries the report and an update. Neither has has_model set. A training starts when the last
-slice has arrived, and may end after its epoch. An update is named by the epoch of that slice.
+which carries the report and an update, or a slice of one. Neither has has_model set. A training
+starts when the last slice of its model has arrived, and may end after its epoch. An update is named
+by the epoch of that slice.
 """
 
 from typing import Literal
@@ -40,6 +41,7 @@ CLIENT = np.dtype(
         ("overdue_last_epoch", "<i8"),  # like update_version and last_epoch, for that update
         ("session_s", "<f8"),  # the commit of the last session
         ("plan_s", "<f8"),  # the commit of the last plan that was sent to it, of any kind
+        ("report_s", "<f8"),  # when its last report that has arrived measured its links
     ]
 )
 """What the ground knows of one satellite."""
@@ -63,6 +65,20 @@ class Exchange(msgspec.Struct, frozen=True, kw_only=True):
 
     In a plan of format 8 it is 0, which stands for training.buffer_size.
     """
+    update_slices: tuple[tuple[int, int, int | None], ...] = ()
+    """(satellite, first_byte, stop_byte) of each requested update that is not sent whole.
+
+    stop_byte is None in an update's last slice.
+    """
+
+    def get_update_bounds(self, satellite: int) -> tuple[int, int | None]:
+        """Return the first_byte and stop_byte of the update that satellite is to send."""
+        return next((row[1:] for row in self.update_slices if row[0] == satellite), (0, None))
+
+    def list_completed_updates(self) -> list[tuple[int, int]]:
+        """Return the satellite and the epoch of each update that is requested up to its end."""
+        rows = self.sessions[["satellite", "update_epoch"]].tolist()
+        return [row for row in rows if row[1] and self.get_update_bounds(row[0])[1] is None]
 
 
 class BufferedUpdate(msgspec.Struct, frozen=True, kw_only=True):
@@ -95,6 +111,16 @@ class ExchangeOutcome(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """(satellite, epoch, reason) of each update that leaves the buffer unused."""
     applied: tuple[tuple[int, int, int, float], ...] = ()
     """(satellite, epoch, staleness, weight) of each update in the server's step, if any."""
+    slice_files: tuple[tuple[int, str], ...] = ()
+    """(satellite, tensor file) of each slice that has arrived and does not end its update."""
+
+
+class PartialUpdate(msgspec.Struct, frozen=True):
+    """The leading slices of an update, which have reached the ground."""
+
+    epoch: int
+    byte_count: int = 0
+    files: tuple[str, ...] = ()
 
 
 class ExchangeState(msgspec.Struct, frozen=True, kw_only=True):
@@ -106,16 +132,29 @@ class ExchangeState(msgspec.Struct, frozen=True, kw_only=True):
     broadcast_files: dict[int, str] = {}
     """By the base_epoch of each unfinished uplink."""
     next_transfer_s: float = 0.0
+    partial_updates: dict[int, PartialUpdate] = {}
+    """By satellite."""
+    link_factors: dict[tuple[int, int], tuple[float, float]] = {}
+    """By satellite and station, the last rate over the planned one if that was less, and its time.
+
+    It is 0 for a failed link. Equal nodes stand for the slowest link that a station has last used.
+    """
 
     @staticmethod
     def build_empty(satellite_count: int) -> "ExchangeState":
         clients = np.zeros(satellite_count, CLIENT)
-        clients["session_s"] = -np.inf
+        clients["session_s"] = clients["report_s"] = -np.inf
         return ExchangeState(clients=clients)
 
     def list_files(self) -> list[str]:
         """Return the tensor files that later epochs need."""
-        return [*self.broadcast_files.values(), *(update.file for update in self.buffer)]
+        slices = (name for update in self.partial_updates.values() for name in update.files)
+        return [*self.broadcast_files.values(), *(update.file for update in self.buffer), *slices]
+
+    def get_partial_update(self, satellite: int, epoch: int) -> PartialUpdate:
+        """Return what has arrived of satellite's update from epoch."""
+        update = self.partial_updates.get(satellite)
+        return update if update and update.epoch == epoch else PartialUpdate(epoch)
 
     def get_update(self, satellite: int, epoch: int) -> tuple[int, int]:
         """Return the base_version and last_epoch of satellite's uncollected update from epoch."""

@@ -50,8 +50,7 @@ def split_epoch_time(
     arrivals_s[has_contact] += contacts["light_s"][hops["contact"][has_contact]]
     step_s = 0.0
     if schedule.exchange and has_step:  # It follows the last update, and the links go on meanwhile.
-        sessions = schedule.exchange.sessions
-        senders = sessions["satellite"][sessions["update_epoch"] > 0]
+        senders = [satellite for satellite, _ in schedule.exchange.list_completed_updates()]
         is_update = np.isin(hops["source"], senders) & (hops["kind"] == HopKind.REDUCE)
         step_s = max(end_s - float(arrivals_s[is_update].max(initial=schedule.start_s)), 0.0)
     last_s = end_s - step_s

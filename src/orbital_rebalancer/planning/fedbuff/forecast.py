@@ -64,8 +64,7 @@ def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> 
             checksum=0,
             ranges=[],
         )
-        for satellite, epoch in sessions[["satellite", "update_epoch"]].tolist()
-        if epoch
+        for satellite, epoch in schedule.exchange.list_completed_updates()
     )
     updates = (state.buffer + arrivals)[:step_size]
     applied = [(*item.key, version - item.base_version, 1.0) for item in updates]
@@ -73,6 +72,7 @@ def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> 
         confirmed=tuple(sessions["satellite"][sessions["base_epoch"] > 0].tolist()),
         arrivals=arrivals,
         applied=tuple(applied) if len(applied) == step_size else (),
+        slice_files=tuple((row[0], "") for row in schedule.exchange.update_slices if row[2]),
     )
 
 

@@ -82,9 +82,9 @@ class FedBuffPlanner:
         def build_costs(recipe: Recipe) -> SessionCosts:
             cost = compute_round_cost(recipe, layout, scenario, world.median_tiles_per_s)
             cost = cost._replace(server_s=cost.server_s + flops / scenario.ground.flops)
-            return SessionCosts(
-                recipe, cost, get_components(layout, recipe).broadcast_codec.byte_count
-            )
+            byte_count = get_components(layout, recipe).broadcast_codec.byte_count
+            update_byte_count = round(byte_count * cost.update_bits / cost.broadcast_bits)
+            return SessionCosts(recipe, cost, byte_count, update_byte_count)
 
         self.buffer_size, self.costs = buffer_size, build_costs(recipe)
         self._imaging = profile.imaging

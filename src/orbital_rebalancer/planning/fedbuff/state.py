@@ -1,8 +1,10 @@
 """How an epoch changes the ExchangeState."""
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState
+from orbital_rebalancer.records.exchange import ExchangeOutcome, ExchangeState, PartialUpdate
 from orbital_rebalancer.records.schedule import Schedule
 
 
@@ -21,6 +23,7 @@ def advance_exchange(
     uplink are kept, since the satellite holds both in either case.
     """
     clients, exchange = state.clients.copy(), schedule.exchange
+    partial_updates, slice_files = dict(state.partial_updates), dict(outcome.slice_files)
     trainings = {row[0]: row[1:] for row in schedule.training.tolist()}
     for satellite, base_epoch, _, stop_byte, update_epoch, pass_end_s in (
         exchange.sessions.tolist() if exchange else ()
@@ -28,7 +31,12 @@ def advance_exchange(
         client = clients[satellite]
         client["session_s"] = schedule.deadline_s
         base_version = version if base_epoch == epoch else client["base_version"]
-        if update_epoch and reported[satellite]:
+        if exchange and satellite in slice_files:
+            names = *state.get_partial_update(satellite, update_epoch).files, slice_files[satellite]
+            byte_count = exchange.get_update_bounds(satellite)[1] or 0
+            partial_updates[satellite] = PartialUpdate(update_epoch, byte_count, names)
+        elif update_epoch and reported[satellite]:
+            partial_updates.pop(satellite, None)
             client["overdue_epoch"] = 0
             client["update_epoch"] *= client["update_epoch"] != update_epoch
         if satellite in trainings:
@@ -51,8 +59,10 @@ def advance_exchange(
     clients["last_epoch"][has_ended] = epoch
     files = state.broadcast_files | {epoch: outcome.broadcast_file}
     removed = {row[:2] for row in (*outcome.discards, *outcome.applied)}
-    return ExchangeState(
+    return replace(
+        state,
         clients=clients,
+        partial_updates=partial_updates,
         buffer=tuple(item for item in state.buffer + outcome.arrivals if item.key not in removed),
         broadcast_files={
             key: files[key] for key in sorted({*clients["base_epoch"].tolist()} - {0})

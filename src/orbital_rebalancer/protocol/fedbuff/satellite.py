@@ -47,7 +47,7 @@ from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account
-from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.records.updates import PackedUpdate, slice_bytes
 
 _MODEL, _UPDATE, _PROGRESS = "model-", "update-", "progress-"
 """The prefixes of the parts' names, which end with an epoch."""
@@ -127,6 +127,9 @@ class FedBuffSatellite(SatelliteMachine):
         names = f"{_UPDATE}{order.update_epoch}", f"{_PROGRESS}{order.update_epoch}"
         if names[0] in parts and _PROGRESS_DECODER.decode(parts[names[1]])[0] >= order.last_epoch:
             report, update = _UPDATE_DECODER.decode(parts[names[0]])
+        if update is not None:
+            update = slice_bytes(update, *order.update_bounds)
+            report = report if order.update_bounds[1] is None else SessionReport()
         prefix = parts.get(f"{_MODEL}{order.base_epoch}", b"")[: order.first_byte]
         if plan.first_piece is not None and len(prefix) == order.first_byte:
             session.broadcast = prefix + plan.first_piece.tobytes()

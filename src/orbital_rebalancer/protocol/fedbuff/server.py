@@ -1,7 +1,7 @@
 """The ground's side of FedBuff: it uplinks slices, fills the buffer and takes the steps.
 
 Invariants: the buffer's updates have disjoint tiles, a step uses only those whose satellites own
-all their tiles (P3), and a commit names no update or unfinished uplink without a durable file.
+all their tiles (P3), and a commit names no update, slice or uplink without a durable file.
 """
 
 import msgspec
@@ -42,7 +42,7 @@ from orbital_rebalancer.records.exchange import (
 from orbital_rebalancer.records.history import Published
 from orbital_rebalancer.records.log import Commit, Plan, RoundSpec
 from orbital_rebalancer.records.schedule import Schedule
-from orbital_rebalancer.records.updates import PackedUpdate, WeightedSum
+from orbital_rebalancer.records.updates import PackedUpdate, WeightedSum, join_slices
 from orbital_rebalancer.training.algorithms.fedbuff import compute_staleness_weight
 from orbital_rebalancer.training.codecs.packing import add_updates
 from orbital_rebalancer.training.cost import compute_nominal_ratio, count_buffer_flops
@@ -74,6 +74,8 @@ class FedBuffServer:
         """By base_epoch."""
         self._updates: dict[tuple[int, int], PackedUpdate] = {}
         """By BufferedUpdate.key."""
+        self._slices: dict[str, PackedUpdate] = {}
+        """By the file of a PartialUpdate."""
         self._messages: list[ReportMessage] = []
 
     def describe_round(self, schedule: Schedule, committed: CommittedState) -> RoundSpec | None:
@@ -149,6 +151,7 @@ class FedBuffServer:
                 first_byte,
                 update_epoch,
                 (state.get_update(send.target, update_epoch)[1] or plan.epoch) if is_watched else 0,
+                schedule.exchange.get_update_bounds(send.target),
             )
             assert isinstance(send.message, PlanMessage)
             message = replace(send.message, header=replace(header, session=order), first_piece=data)
@@ -174,12 +177,17 @@ class FedBuffServer:
         messages = sorted(self._messages, key=lambda message: (message.time_s, message.source))
         self._messages, arrivals, confirmed, diverged_count = [], [], [], 0
         update_epochs = dict(schedule.exchange.sessions[["satellite", "update_epoch"]].tolist())
+        slices: dict[int, PackedUpdate] = {}
         for message in messages:
             satellite, report = message.source, message.session
             assert report is not None
             confirmed += [satellite] * report.has_slice
             diverged_count += report.has_diverged
-            if message.last_piece is not None:
+            if (piece := message.last_piece) is None:
+                continue
+            if schedule.exchange.get_update_bounds(satellite)[1] is not None:
+                slices[satellite] = piece
+            else:
                 update = BufferedUpdate(
                     satellite=satellite,
                     epoch=update_epochs[satellite],
@@ -187,8 +195,10 @@ class FedBuffServer:
                     checksum=report.checksum,
                     ranges=report.ranges,
                 )
-                arrivals.append(update)
-                self._updates[update.key] = message.last_piece
+                names = state.get_partial_update(*update.key).files
+                if (whole := (yield from self._join_slices(names, piece))) is not None:
+                    arrivals.append(update)
+                    self._updates[update.key] = whole
         buffer, discards = yield from self._fill_buffer(committed, (*state.buffer, *arrivals))
         outcome = ExchangeOutcome(discards=discards)
         size = schedule.exchange.step_size or self._buffer_size
@@ -215,8 +225,33 @@ class FedBuffServer:
             confirmed=tuple(sorted(confirmed)),
             broadcast_file=name,
             arrivals=tuple(arrivals),
+            slice_files=(yield from self._store_slices(state, slices)),
         )
         return replace(commit, exchange=outcome)
+
+    def _store_slices(
+        self, state: ExchangeState, slices: dict[int, PackedUpdate]
+    ) -> Effects[tuple[tuple[int, str], ...]]:
+        """Make each satellite's new slice durable, and return ExchangeOutcome.slice_files."""
+        names = {name for update in state.partial_updates.values() for name in update.files}
+        self._slices = {name: self._slices[name] for name in names.intersection(self._slices)}
+        rows = []
+        for satellite, piece in slices.items():
+            name = yield from self._versions.store_report([encode(piece)])
+            self._slices[name] = piece
+            rows.append((satellite, name))
+        return tuple(rows)
+
+    def _join_slices(
+        self, names: tuple[str, ...], last_slice: PackedUpdate
+    ) -> Effects[PackedUpdate | None]:
+        """Return the update whose earlier slices are in the files names, or None if one is lost."""
+        for name in names:
+            if name not in self._slices:
+                if not (fragments := (yield from self._versions.load_report(name))):
+                    return None
+                self._slices[name] = _UPDATE_DECODER.decode(fragments[0])
+        return join_slices([*(self._slices[name] for name in names), last_slice])
 
     def _fill_buffer(
         self, committed: CommittedState, updates: tuple[BufferedUpdate, ...]

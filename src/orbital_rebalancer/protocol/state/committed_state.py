@@ -10,6 +10,7 @@ from msgspec import UNSET, UnsetType
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.planning.fedbuff.routes import record_link_factors
 from orbital_rebalancer.planning.fedbuff.state import advance_exchange
 from orbital_rebalancer.protocol.leading.measured_rates import ExpiringRates, update_slow_rates
 from orbital_rebalancer.protocol.leading.suspicion import (
@@ -150,7 +151,8 @@ class CommittedState:
         if not (self.exchange or plan.schedule.exchange):
             return msgspec.UNSET
         arguments = plan.schedule, commit.exchange or ExchangeOutcome(), commit.reported
-        return advance_exchange(self.get_exchange(), plan.epoch, self.round_count, *arguments)
+        state = advance_exchange(self.get_exchange(), plan.epoch, self.round_count, *arguments)
+        return record_link_factors(state, plan.schedule, commit)
 
     def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
         """Return the state after commit, which ends the epoch that plan began."""
