@@ -88,10 +88,12 @@ def test_grid_labels_the_events_of_each_run(scenario, reference, tmp_path):
 
 
 def test_example_logs_each_version_to_tensorboard_once(tmp_path):
-    command = [sys.executable, EXAMPLE_PATH, "run", "logs", "training.target_accuracy=0.5"]
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/run.lock").touch()  # An interrupt before the start leaves only this file.
+    command = [sys.executable, EXAMPLE_PATH, "run", "run/logs", "training.target_accuracy=0.5"]
     for _ in range(2):
         subprocess.run(command, cwd=tmp_path, check=True)
-    accumulator = EventAccumulator(str(tmp_path / "logs"), {"tensors": 0}).Reload()
+    accumulator = EventAccumulator(str(tmp_path / "run/logs"), {"tensors": 0}).Reload()
     scalars = accumulator.Tensors("validation_accuracy")
     events = list(orbital.read_events(tmp_path / "run"))
     assert [item.step for item in scalars] == [event["model_version"] for event in events]

@@ -4,8 +4,10 @@ import zipfile
 import openpyxl
 import pytest
 from support.allocations import measure_peak_bytes
+from support.orbit_jobs import wrap_function
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario import workbook as workbook_reader
 from orbital_rebalancer.scenario.tables import read_table
 from orbital_rebalancer.scenario.workbook import read_sheets
 
@@ -100,7 +102,7 @@ def test_second_sheet_that_may_be_the_table_is_ambiguous(tmp_path, row):
 
 
 def test_formatted_column_of_a_workbook_needs_no_memory(tmp_path):
-    """Each row that has a format in the last column takes 128 KiB."""
+    """A row at its full width would take 128 KiB."""
     peaks_bytes = []
     for row_count in (1, 1, 64):  # The first call also imports modules.
         workbook = openpyxl.Workbook()
@@ -111,3 +113,17 @@ def test_formatted_column_of_a_workbook_needs_no_memory(tmp_path):
         workbook.save(path := tmp_path / f"faults-{len(peaks_bytes)}.xlsx")
         peaks_bytes.append(measure_peak_bytes(read_sheets, path))
     assert peaks_bytes[2] < peaks_bytes[1] + 2**21
+
+
+def test_work_follows_the_stored_cells_and_not_the_width_of_their_rows(tmp_path, monkeypatch):
+    workbook, cells = openpyxl.Workbook(), []
+    workbook.active.append(["time_s", "kind"])
+    workbook.active.cell(2, 16_384).number_format = "0.00"
+    workbook.save(path := tmp_path / "faults.xlsx")
+
+    @wrap_function(monkeypatch, workbook_reader, "_format_cell")
+    def record_cell(original, cell, *arguments, **options):
+        cells.append(cell)
+        return original(cell, *arguments, **options)
+
+    assert (read_sheets(path), len(cells)) == ({"Sheet": "time_s,kind\n"}, 3)

@@ -207,3 +207,33 @@ def test_archive_stays_valid_if_a_restored_log_lacks_a_term_without_entries(host
     hosts[0].append(hosts[0].acquire_term(4, "the next leader"), len(PAYLOADS), b"next")
     archive_on_hosts(hosts, [1], len(PAYLOADS) + 1)
     assert hosts[1].get_archive_length() == len(PAYLOADS) + 1
+
+
+def test_client_without_an_archive_copies_the_log_in_bounded_batches(
+    cluster, hosts, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(log_archive, "MAX_BATCH_ENTRY_COUNT", 8)
+    archive_on_hosts(hosts, range(3), 35, 40)
+    stored_counts = [hosts[0].count_stored_entries()]
+
+    @wrap_function(monkeypatch, EtcdLog, "write_stored_metadata")
+    def serve_request(original, log, *arguments):
+        original(log, *arguments)
+        if log.archive_path is None:
+            exchange_entries(hosts[1], 1)
+            stored_counts.append(hosts[0].count_stored_entries())
+
+    with closing(EtcdLog(cluster.endpoints, hosts[0].log_id, cluster.credentials)) as client:
+        copy_log(client, tmp_path / "copy.sqlite")
+    with closing(SqliteLog(tmp_path / "copy.sqlite")) as copy:
+        assert (read_payloads(copy), copy.read_terms()) == (PAYLOADS, hosts[0].read_terms())
+    assert stored_counts[0] < max(stored_counts) <= stored_counts[0] + 8
+
+
+def test_client_without_an_archive_gives_up_if_no_host_is_running(cluster, hosts, monkeypatch):
+    archive_on_hosts(hosts, range(3), 35, 40)
+    with closing(EtcdLog(cluster.endpoints, hosts[0].log_id, cluster.credentials)) as client:
+        monkeypatch.setattr(client, "_timeout_s", 0.1)  # Requests to etcd keep their timeout.
+        with pytest.raises(LogTrimmedError, match=r"entry 1 .* no host has put it back"):
+            read_payloads(client)
+        client.verify_stored_entries()

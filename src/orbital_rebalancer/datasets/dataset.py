@@ -61,7 +61,7 @@ from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_function import open_source_function
 from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.datasets.sources import (
-    list_directory,
+    list_source,
     open_manifest_source,
     open_source,
     read_source_manifest,
@@ -247,10 +247,13 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
     versions = []
     if data.source != "synthetic" and not is_source_function(data.source):
         source = Path(data.source)
-        for name in ["/" + name for name in list_directory(source)] if source.is_dir() else [""]:
+        for name in ["/" + name for name in list_source(source)] if source.is_dir() else [""]:
             try:
                 stat = os.stat(data.source + name)
             except OSError as error:
+                if name and os.path.islink(data.source + name):  # Only its reader refuses it.
+                    versions.append((name, 0, 0, 0))
+                    continue
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)

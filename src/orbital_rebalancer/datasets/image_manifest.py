@@ -124,8 +124,9 @@ def build_image_manifest(
 ) -> ImageManifest:
     """Validate columns."""
     paths, texts, coordinates, capture_times_s = columns
+    label_cells = texts["label"]
     texts = {
-        name: ["" if cell.lower() in MISSING_VALUES else cell for cell in cells]
+        name: ["" if _is_empty_cell(name, cell) else cell for cell in cells]
         for name, cells in texts.items()
     }
     splits = _parse_splits(texts["split"]) if "split" in texts else None
@@ -148,7 +149,9 @@ def build_image_manifest(
             cause = f"capture_time_s = {capture_times_s[row]:g}: expected seconds of mission time"
             manifest.reject_row(row, f"{cause}, up to {MAX_CAPTURE_TIME_S:g}.")
     if "" in manifest.labels:
-        manifest.reject_row(manifest.labels.index(""), "label has no value: expected a class name.")
+        cell = label_cells[row_index := manifest.labels.index("")]
+        cause = f", since {cell!r} stands for an empty cell" if cell else ""
+        manifest.reject_row(row_index, f"label has no value{cause}: expected a class name.")
     if not is_format_8_reading() and (marker := find_unlabelled_marker(set(manifest.labels))):
         manifest.reject_row(
             manifest.labels.index(marker),
@@ -166,6 +169,11 @@ def build_image_manifest(
         for row in np.flatnonzero(np.isnan(coordinates_deg).sum(axis=1) == 1)[:1]:
             manifest.reject_row(row, "expected both latitude_deg and longitude_deg, or neither.")
     return manifest
+
+
+def _is_empty_cell(column: str, cell: str) -> bool:
+    """A class can be named none. Only Python's spelling, None, may mark an unlabelled image."""
+    return cell.lower() in MISSING_VALUES and not (column == "label" and cell in ("none", "NONE"))
 
 
 def _parse_splits(cells: Sequence[str]) -> IntArray:

@@ -3,6 +3,7 @@
 import math
 import os
 import posixpath
+import unicodedata
 import zipfile
 import zlib
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -61,8 +62,26 @@ def _select_images(names: Sequence[str]) -> list[str]:
     return image_names or [name for name in names if name.lower().endswith(".npy")]
 
 
-def list_directory(root: Path) -> list[str]:
-    """Return the sorted relative names of the visible entries. Directory names end in a slash."""
+def list_source(root: Path) -> list[str]:
+    """Like list_directory, but without the runs and grids that were written below root."""
+    return list_directory(root, _is_output_directory)
+
+
+def list_source_files(root: Path) -> list[str]:
+    """Return the names of list_source that are files, and thus no dangling links."""
+    return [name for name in list_source(root) if os.path.isfile(os.path.join(root, name))]
+
+
+def _is_output_directory(path: Path) -> bool:
+    is_run = (path / "run.lock").exists() and (path / "run.json").exists()
+    return is_run or (path / "runs" / ".locks").is_dir()
+
+
+def list_directory(root: Path, is_skipped: Callable[[Path], bool] = lambda _: False) -> list[str]:
+    """Return the sorted relative names of the visible entries. Directory names end in a slash.
+
+    A subdirectory for which is_skipped is true is omitted, with its content.
+    """
     names: list[str] = []
 
     def visit_directory(prefix: str, ancestors: frozenset[Path]) -> None:
@@ -70,7 +89,7 @@ def list_directory(root: Path) -> list[str]:
         if directory in ancestors:
             raise InputError(f"{root / prefix}: symbolic link loop")
         for entry in list(os.scandir(directory)):
-            if not _is_hidden(entry.name):
+            if not (_is_hidden(entry.name) or (entry.is_dir() and is_skipped(Path(entry)))):
                 names.append(prefix + entry.name + ("/" if entry.is_dir() else ""))
                 if entry.is_dir():
                     visit_directory(names[-1], ancestors | {directory})
@@ -115,17 +134,28 @@ def open_manifest_source(source: Path, manifest: ImageManifest) -> Iterator[Imag
         yield ImageListing(readers, manifest.labels)
         return
     with _open_entries(source) as (names, read_entry):
-        visible_names, readers = set(names), []
+        entry_names, readers = _index_names(names), []
         for row, path in enumerate(manifest.paths):
-            if path not in visible_names:
+            if (entry_name := entry_names.get(path, entry_names.get(_fold_path(path)))) is None:
                 manifest.reject_row(
                     row,
                     f"path = {path!r}: no such file in data.source = {source}. Expected a "
                     "relative path to a file inside it that is not hidden.",
                 )
             name = f"{manifest.describe_row(row)} ({path})"
-            readers.append(ImageReader(name, partial(read_entry, path)))
+            readers.append(ImageReader(name, partial(read_entry, entry_name)))
         yield ImageListing(readers, manifest.labels)
+
+
+def _fold_path(name: str) -> str:
+    """macOS decomposes accents, and bsdtar starts each member with "./"."""
+    return unicodedata.normalize("NFC", posixpath.normpath(name))
+
+
+def _index_names(names: Sequence[str]) -> dict[str, str]:
+    """Map each spelling of a file's path to its name. The exact spelling takes precedence."""
+    files = [name for name in names if not name.endswith("/")]
+    return {_fold_path(name): name for name in files} | {name: name for name in files}
 
 
 def read_source_manifest(source: Path, path: str) -> ImageManifest:
@@ -134,16 +164,16 @@ def read_source_manifest(source: Path, path: str) -> ImageManifest:
     @cache
     def list_names() -> set[str]:
         with _open_entries(source) as (names, _):
-            return set(names)
+            return set(_index_names(names))
 
-    return read_image_manifest(path, lambda name: name in list_names())
+    return read_image_manifest(path, lambda name: _fold_path(name) in list_names())
 
 
 @contextmanager
 def _open_entries(source: Path) -> Iterator[tuple[list[str], Callable[[str], SourceImage]]]:
     """Yield the sorted visible names in a directory or zip, and the function that decodes one."""
     if source.is_dir():
-        yield list_directory(source), lambda name: read_image(source / name)
+        yield list_source(source), lambda name: read_image(source / name)
     else:
         with _open_zip(source, MAX_UNPACKED_ZIP_BYTES) as archive:
             members = {_get_member_name(info): info for info in archive.infolist()}

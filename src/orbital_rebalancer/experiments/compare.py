@@ -103,45 +103,45 @@ def run_comparison(
                 )
                 for seed in seed_values
             ]
-    directory, results = run_grid("comparison", scenario, cells, options, TABLE_NAMES)
-    rows = [build_result_row(result) for result in results]
-    ratios, accuracy_rows, conclusions = [], [], []
-    for time_s in times_s:
-        time_rows, (winners, *texts) = compare_accuracies(results, names, time_s)
-        accuracy_rows += time_rows
-        conclusions.append(f"At {time_s:,.0f} s{format_hours(time_s)}: {' '.join(texts)}")
-    if not times_s:
-        ratios = [
-            row
-            for accuracy in [None, *other_accuracies]
-            for row in compute_ratios(results, names, accuracy)
-            if accuracy != _get_lowest_target(results, row["policy"])
-        ]
-        winners, *texts = rank_comparison(rows, [cell.scenario.training for cell in cells])
-        conclusions.append(" ".join(texts))
-    comparison = {
-        "format_version": FORMAT_VERSION,
-        "directory": directory,
-        "reference": names[0],
-        "seeds": seed_values,
-        "confidence": CONFIDENCE,
-        "status_counts": count_statuses(rows),
-        "winners": winners,
-        "conclusion": "\n".join(conclusions),
-        "warnings": list_warnings(results),
-        "ratios": ratios,
-        "accuracies": accuracy_rows,
-        "runs": rows,
-    }
-    with lock_grid(directory):
-        archive_results(directory, TABLE_NAMES, (), _loses_rows(directory, comparison))
-        write_manifest("comparison", directory, results, TABLE_NAMES)
-        write_rows(directory / RESULTS_FILE, rows)
-        write_rows(
-            directory / (ACCURACIES_FILE if times_s else RATIOS_FILE), accuracy_rows or ratios
-        )
-        with write_output(directory / COMPARISON_FILE) as temporary_path:
-            temporary_path.write_text(format_json(comparison), encoding="utf-8")
+    with run_grid("comparison", scenario, cells, options, TABLE_NAMES) as (directory, results):
+        rows = [build_result_row(result) for result in results]
+        ratios, accuracy_rows, conclusions = [], [], []
+        for time_s in times_s:
+            time_rows, (winners, *texts) = compare_accuracies(results, names, time_s)
+            accuracy_rows += time_rows
+            conclusions.append(f"At {time_s:,.0f} s{format_hours(time_s)}: {' '.join(texts)}")
+        if not times_s:
+            ratios = [
+                row
+                for accuracy in [None, *other_accuracies]
+                for row in compute_ratios(results, names, accuracy)
+                if accuracy != _get_lowest_target(results, row["policy"])
+            ]
+            winners, *texts = rank_comparison(rows, [cell.scenario.training for cell in cells])
+            conclusions.append(" ".join(texts))
+        comparison = {
+            "format_version": FORMAT_VERSION,
+            "directory": directory,
+            "reference": names[0],
+            "seeds": seed_values,
+            "confidence": CONFIDENCE,
+            "status_counts": count_statuses(rows),
+            "winners": winners,
+            "conclusion": "\n".join(conclusions),
+            "warnings": list_warnings(results),
+            "ratios": ratios,
+            "accuracies": accuracy_rows,
+            "runs": rows,
+        }
+        with lock_grid(directory):
+            archive_results(directory, TABLE_NAMES, (), _loses_rows(directory, comparison))
+            write_manifest("comparison", directory, results, TABLE_NAMES)
+            write_rows(directory / RESULTS_FILE, rows)
+            write_rows(
+                directory / (ACCURACIES_FILE if times_s else RATIOS_FILE), accuracy_rows or ratios
+            )
+            with write_output(directory / COMPARISON_FILE) as temporary_path:
+                temporary_path.write_text(format_json(comparison), encoding="utf-8")
     return comparison
 
 

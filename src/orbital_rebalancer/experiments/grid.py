@@ -10,7 +10,8 @@ import shutil
 import sys
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -51,7 +52,7 @@ from orbital_rebalancer.jobs.outputs import (
 )
 from orbital_rebalancer.jobs.unused_keys import require_used_keys
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.results.status import is_cell_resumed
+from orbital_rebalancer.results.status import is_cell_resumed, register_grid_command
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -103,14 +104,18 @@ class GridOptions:
     """Called with all results: once at the start, then with the index of each that finishes."""
 
 
+@contextmanager
 def run_grid(
     kind: str,
     scenario: Scenario,
     cells: Sequence[Cell],
     options: GridOptions,
     table_names: Sequence[str],
-) -> tuple[Path, list[CellResult]]:
-    """Run the unfinished cells of this shard. Return the directory and every cell's result."""
+) -> Iterator[tuple[Path, list[CellResult]]]:
+    """Run the unfinished cells of this shard. Yield the directory and every cell's result.
+
+    The grid's state is running until the block, which writes the tables, has ended.
+    """
     if not 0 <= options.shard_index < options.shard_count:
         raise InputError(f"shard {options.shard_index}/{options.shard_count}: expected 0 <= I < N.")
     if options.engine is not None:
@@ -123,7 +128,20 @@ def run_grid(
         else CellResult(cell, path, "pending", {})
         for cell, run_id in zip(cells, run_ids, strict=True)
     ]
-    job_count = _validate_pending(results, directory, options)
+    has_manifest = (directory / MANIFEST_FILE).exists()  # A refused new grid leaves no file.
+    with register_grid_command(directory) if has_manifest else nullcontext():
+        job_count = _validate_pending(results, directory, options)
+        with nullcontext() if has_manifest else register_grid_command(directory):
+            _record_cells(kind, directory, results, table_names)
+            _execute_pending(results, job_count, options)
+            _require_unresumed_cells(results)
+            yield directory, results
+
+
+def _record_cells(
+    kind: str, directory: Path, results: list[CellResult], table_names: Sequence[str]
+) -> None:
+    """Archive the outdated runs, and write the manifest and the infeasible cells."""
     with lock_grid(directory):
         outdated_runs = [
             result.directory
@@ -140,14 +158,15 @@ def run_grid(
                 results[index] = _record_infeasible(result, result.summary["reason"])
             elif result.status == "pending":
                 forget_infeasible_cell(result.directory)
-    _execute_pending(results, job_count, options)
+
+
+def _require_unresumed_cells(results: Sequence[CellResult]) -> None:
     for result in results:
         if result.status != "pending" and is_cell_resumed(result.directory):
             raise InputError(
                 f"{result.directory} was resumed while its grid was running. Repeat the command "
                 "to archive that run and run its cell again."
             )
-    return directory, results
 
 
 def prepare_grid(

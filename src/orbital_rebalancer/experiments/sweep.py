@@ -58,11 +58,12 @@ def run_sweep(
 ) -> dict[str, Any]:
     """Run every combination of the axes' values, for each of seeds or the scenario's own seed."""
     cells = build_cells(scenario, axes, seeds, vary_start_time)
-    directory, results = run_grid(
-        "sweep", scenario, cells, options or GridOptions(), [RESULTS_FILE]
-    )
-    rows = [build_result_row(result) for result in results]
-    with lock_grid(directory):
+    options = options or GridOptions()
+    with (
+        run_grid("sweep", scenario, cells, options, [RESULTS_FILE]) as (directory, results),
+        lock_grid(directory),
+    ):
+        rows = [build_result_row(result) for result in results]
         write_manifest("sweep", directory, results, [RESULTS_FILE])
         write_rows(directory / RESULTS_FILE, rows)
     conclusions = {

@@ -16,7 +16,7 @@ import numpy as np
 from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.datasets.sources import list_directory
+from orbital_rebalancer.datasets.sources import list_directory, list_source_files
 from orbital_rebalancer.jobs.snapshot.libraries import PACKAGE_DIRECTORY
 from orbital_rebalancer.jobs.snapshot.originals import describe_declared_path
 from orbital_rebalancer.jobs.snapshot.user_code import (
@@ -100,7 +100,10 @@ class Fingerprinter:
             input_hashes["data.source"] = hash_dataset(dataset)
         for key, path in paths.items():
             if (key, path) not in self._input_hashes:
-                self._input_hashes[key, path] = _hash_input(key, Path(path))
+                is_tree = key == "data.source" and os.path.isdir(path)
+                self._input_hashes[key, path] = (
+                    _hash_source_files(Path(path)) if is_tree else _hash_input(key, Path(path))
+                )
             input_hashes[key] = self._input_hashes[key, path]
         for index, path in enumerate(scenario.input_files):
             if ("input_files", path) not in self._input_hashes:
@@ -142,6 +145,11 @@ def hash_dataset(dataset: Dataset) -> str:
     for array in arrays:
         digest.update(np.ascontiguousarray(array).data)
     return digest.hexdigest()
+
+
+def _hash_source_files(root: Path) -> str:
+    """A directory without files, such as the parent of a grid's output, changes no run."""
+    return hash_value([(ascii(name), hash_file(root / name)) for name in list_source_files(root)])
 
 
 def has_input_hash(key: str, path: Path, expected: str) -> bool:

@@ -23,6 +23,10 @@ class HostOptions(msgspec.Struct, frozen=True):
     bind_address: str | None = None
     engine: Engine = "processes"
 
+    def is_same_host(self, other: "HostOptions") -> bool:
+        """Whether other continues this launcher. Each launch chooses its own bind_address."""
+        return msgspec.structs.replace(other, bind_address=self.bind_address) == self
+
 
 class RunIdentity(msgspec.Struct, frozen=True):
     """The content of run.json."""

@@ -35,6 +35,6 @@ def find_location(
             is_same_machine = identity.machine_hash in (None, read_machine_hash())
             return "original" if is_same_machine and not identity.is_relocated else "moved"
         other = read_identity(recorded)
-        if (other.log_id, other.options) == (identity.log_id, identity.options):
+        if other.log_id == identity.log_id and other.options.is_same_host(identity.options):
             return "copy"
     return "moved"

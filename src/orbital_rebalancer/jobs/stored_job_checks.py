@@ -20,7 +20,7 @@ def require_continuable_job(directory: RunDirectory, options: HostOptions, job: 
     accepted, current = read_accepted_settings(directory), describe_settings(job.scenario)
     fixed = {key: value for key, value in current.items() if not is_resumable_key(key)}
     changes = list(list_changed_settings(accepted, fixed))
-    if (stored_options := read_identity(directory).options) != options:
+    if not options.is_same_host(stored_options := read_identity(directory).options):
         changes.append(f"the host options were {stored_options}")
     refuse_changes(directory, changes or list(list_world_changes(directory, job)))
 

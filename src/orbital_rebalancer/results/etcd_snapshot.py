@@ -71,13 +71,12 @@ def _may_lag_behind_etcd(directory: RunDirectory) -> bool:
     return not directory.commit_log.exists() or len(read_identity(directory).options.hosts) > 1
 
 
-def _copy_archive(directory: RunDirectory, copy_path: Path) -> Path | None:
+def _copy_archive(directory: RunDirectory, copy_path: Path) -> Path:
     """EtcdLog opens its archive for writing, and renames a damaged one. So it gets a copy."""
     copy_path.parent.mkdir()
     with contextlib.suppress(InputError):  # Without an archive, etcd may have every entry.
         copy_log_file(directory.log_archive, copy_path)
-        return copy_path
-    return None
+    return copy_path
 
 
 def _copy_log(directory: RunDirectory, path: Path) -> None:

@@ -1,7 +1,9 @@
 """The state of a live, stopped or finished run or grid, read from its directory."""
 
 import contextlib
+import uuid
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +11,7 @@ import psutil
 
 from orbital_rebalancer.base.containment import require_contained_files
 from orbital_rebalancer.base.errors import InputError, ViolationError
-from orbital_rebalancer.base.file_lock import is_locked
+from orbital_rebalancer.base.file_lock import is_locked, lock_file
 from orbital_rebalancer.jobs.outputs import (
     ERROR_FILE,
     IDENTITY_FILE,
@@ -120,6 +122,7 @@ def read_progress(directory: Path) -> dict[str, Any]:
 
 
 def _read_grid_status(directory: Path) -> dict[str, Any]:
+    is_running = has_grid_command(directory)  # First: the command may finish meanwhile.
     manifest = read_grid_manifest(directory)
     counts, finished_runs = Counter[str](), []
     for cell in manifest["cells"]:
@@ -128,10 +131,11 @@ def _read_grid_status(directory: Path) -> dict[str, Any]:
         if cell_status in ("reached", "missed"):
             summary = read_json(cell_directory / RESULT_FILE)["summary"]
             finished_runs.append((cell["labels"], summary))
+    is_running |= "running" in counts
     is_finished = not counts.keys() & {"pending", "failed"}
     status = {
         "kind": manifest["kind"],
-        "state": "running" if "running" in counts else "finished" if is_finished else "stopped",
+        "state": "running" if is_running else "finished" if is_finished else "stopped",
         "run_count": counts.total(),
         "status_counts": dict(counts),
     }
@@ -169,3 +173,20 @@ def _read_cell_status(directory: Path) -> str:
 
 def get_cell_lock_path(directory: Path) -> Path:
     return directory.parent / ".locks" / directory.name
+
+
+@contextlib.contextmanager
+def register_grid_command(directory: Path) -> Iterator[None]:
+    """Make has_grid_command true. Shards run side by side, so each command locks its own file."""
+    path = get_cell_lock_path(directory / "runs" / f"command-{uuid.uuid4().hex}")
+    with lock_file(path):
+        try:
+            yield
+        finally:
+            path.unlink(missing_ok=True)
+
+
+def has_grid_command(directory: Path) -> bool:
+    """Whether a sweep or comparison is running in directory."""
+    pattern = get_cell_lock_path(directory / "runs" / "command-*")
+    return any(map(is_locked, pattern.parent.glob(pattern.name)))

@@ -15,8 +15,8 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked
+from orbital_rebalancer.jobs.fingerprint import hash_value
 from orbital_rebalancer.jobs.outputs import (
-    ERROR_FILE,
     MANIFEST_FILE,
     RESULT_FILE,
     read_grid_manifest,
@@ -28,7 +28,7 @@ from orbital_rebalancer.records.run_files import has_started_log
 from orbital_rebalancer.results.etcd_snapshot import open_current_log
 from orbital_rebalancer.results.log_reader import LogReader
 from orbital_rebalancer.results.log_summary import summarize_log
-from orbital_rebalancer.results.status import require_contained_run
+from orbital_rebalancer.results.status import has_grid_command, require_contained_run
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 CURSOR_FILE = "last_event.json"
@@ -80,8 +80,13 @@ def read_cell_events(path: Path, labels: dict[str, Any]) -> list[Event]:
 
 
 def deliver_events(path: Path, events: list[Event], on_version: EventCallback) -> None:
-    """Pass on the events of the run in path that no earlier call has, in any process."""
+    """Pass on the events of the run in path that no earlier call has, in any process.
+
+    Cells with equal settings share path, so each set of labels has its own cursor.
+    """
     last_version, cursor_path = 0, path / CURSOR_FILE
+    if events and "labels" in events[0]:
+        cursor_path = cursor_path.with_stem(f"{cursor_path.stem}-{hash_value(events[0]['labels'])}")
     with contextlib.suppress(InputError, OSError):  # A power loss can empty the file.
         last_version = read_json(cursor_path)["model_version"]
     for event in events:
@@ -124,11 +129,12 @@ def iterate_events(path: Path, after_version: int = 0, follow: bool = False) -> 
 
 
 def _iterate_grid(path: Path, follow: bool) -> Iterator[Event]:
-    pending = {
-        path / "runs" / cell["run_id"]: cell["labels"] for cell in read_grid_manifest(path)["cells"]
-    }
+    """Cells with equal settings share a directory, and each gets its events."""
+    pending = dict(enumerate(read_grid_manifest(path)["cells"]))
     while pending:
-        for cell_path in list(pending):
-            if not follow or any((cell_path / name).exists() for name in (RESULT_FILE, ERROR_FILE)):
-                yield from read_cell_events(cell_path, pending.pop(cell_path))
+        is_running = follow and has_grid_command(path)  # First: the command may end meanwhile.
+        for index, cell in list(pending.items()):
+            cell_path = path / "runs" / cell["run_id"]
+            if not is_running or (cell_path / RESULT_FILE).exists():
+                yield from read_cell_events(cell_path, pending.pop(index)["labels"])
         time.sleep(POLL_INTERVAL_S * bool(pending))

@@ -456,7 +456,6 @@ class HostStart:
         job, stored = self._select_job(limits), self._identity
         self._identity = replace(
             self._prepared.identity,
-            options=stored.options,
             run_id=stored.run_id,
             log_id=stored.log_id,
             enrollment_id=stored.enrollment_id,

@@ -6,8 +6,8 @@ import re
 import warnings
 import zipfile
 from bisect import bisect_left
+from collections.abc import Iterator
 from contextlib import closing
-from functools import partial
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
@@ -101,26 +101,34 @@ def _read_package(path: Path) -> tuple[io.BytesIO, bool]:
     return file, needs_calculation
 
 
+def _iterate_cells(sheet: Any) -> Iterator[dict[str, Any]]:
+    """Yield the cells that the file has. sheet.rows would also create each absent one."""
+    from openpyxl.worksheet._reader import WorkSheetParser
+
+    book = sheet.parent
+    formats = book.epoch, book._date_formats, book._timedelta_formats
+    with sheet._get_source() as source:
+        for _, cells in WorkSheetParser(
+            source, sheet._shared_strings, book.data_only, *formats
+        ).parse():
+            yield from cells
+
+
 def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
-    values.reset_dimensions()  # Some writers state a range that omits cells.
-    formulas.reset_dimensions()
-    format_cell = partial(_format_cell, needs_calculation=needs_calculation)
-    rows: list[list[str]] = []
-    for pair in zip(values.rows, formulas.rows, strict=True):
-        row = list(map(format_cell, *pair))
-        while row and not row[-1]:  # A cell that has only a format does not enlarge the table.
-            row.pop()
-        rows.append(row)
-    while rows and not rows[-1]:
-        rows.pop()
-    column_count = max(map(len, rows), default=0)
-    if len(rows) * column_count > MAX_UNPACKED_WORKBOOK_BYTES:
-        raise ValueError(f"sheet {values.title!r} spans {len(rows)} x {column_count} cells")
-    text = io.StringIO()
-    padded_rows = [row + [""] * (column_count - len(row)) for row in rows]
+    cells = {  # A cell that has only a format does not enlarge the table.
+        (cell["row"], cell["column"]): value
+        for cell, formula_cell in zip(_iterate_cells(values), _iterate_cells(formulas), strict=True)
+        if (value := _format_cell(cell, formula_cell, needs_calculation))
+    }
+    row_count, column_count = (max((key[axis] for key in cells), default=0) for axis in (0, 1))
+    if row_count * column_count > MAX_UNPACKED_WORKBOOK_BYTES:
+        raise ValueError(f"sheet {values.title!r} spans {row_count} x {column_count} cells")
+    rows, text = [[""] * column_count for _ in range(row_count)], io.StringIO()
+    for (row, column), value in cells.items():
+        rows[row - 1][column - 1] = value
     if not is_legacy_reading():
-        _mark_merged_cells(values, padded_rows)
-    csv.writer(text, lineterminator="\n").writerows(padded_rows)
+        _mark_merged_cells(values, rows)
+    csv.writer(text, lineterminator="\n").writerows(rows)
     return text.getvalue()
 
 
@@ -151,13 +159,17 @@ def _mark_merged_cells(sheet: Any, rows: list[list[str]]) -> None:
         rows[top - 1][left - 1] = value
 
 
-def _format_cell(cell: Any, formula_cell: Any, needs_calculation: bool) -> str:
+def _format_cell(
+    cell: dict[str, Any], formula_cell: dict[str, Any], needs_calculation: bool
+) -> str:
     """Return the value on one line, and a number with the 15 digits that Excel displays."""
-    value = cell.value
-    is_unsaved = value is None and cell.data_type == "n"
-    if formula_cell.data_type == "f" and (needs_calculation or is_unsaved):
-        formula = getattr(formula_cell.value, "text", formula_cell.value)  # of an array formula
-        value = f"{UNCALCULATED_PREFIX}{formula_cell.coordinate} {formula}"
+    value = cell["value"]
+    is_unsaved = value is None and cell["data_type"] == "n"
+    if formula_cell["data_type"] == "f" and (needs_calculation or is_unsaved):
+        from openpyxl.utils.cell import get_column_letter
+
+        formula = getattr(formula_cell["value"], "text", formula_cell["value"])  # of an array
+        value = f"{UNCALCULATED_PREFIX}{get_column_letter(cell['column'])}{cell['row']} {formula}"
     elif isinstance(value, float):
         value = float(f"{value:.15g}")
     return "" if value is None else " ".join(str(value).splitlines())

@@ -50,6 +50,9 @@ from orbital_rebalancer.transport.credentials import Credentials
 DEFAULT_TIMEOUT_S = 30.0
 SINGLE_REQUEST_BYTES = 2**20  # etcd refuses requests above 1.5 MiB by default.
 CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks are small.
+READ_REQUESTS = "archives/requests/"
+"""The metadata that names, by index, the trimmed entries for which clients wait."""
+_REQUEST_POLL_INTERVAL_S = 0.05
 _CONCURRENT_CHUNK_COUNT = 32
 _CONCURRENT_ENTRY_COUNT = 16
 _ENTRIES_PER_RANGE = 32  # A response has at most this many values of SINGLE_REQUEST_BYTES.
@@ -80,6 +83,7 @@ class EtcdLog:
     open a run that has yet to start. If is_log_id, it is never looked up.
 
     archive_path is this host's copy of the entries that may be trimmed (storage/log_archive.py).
+    A client without one requests those entries from the running hosts.
     """
 
     def __init__(
@@ -92,7 +96,7 @@ class EtcdLog:
         is_log_id: bool = False,
         archive_path: Path | None = None,
     ) -> None:
-        self.archive_path = archive_path
+        self.archive_path, self._timeout_s = archive_path, timeout_s
         self._client = EtcdClient(endpoints, credentials, timeout_s)
         self._unresolved_name = None if is_log_id else name
         self._select_log(name)
@@ -211,20 +215,35 @@ class EtcdLog:
         raise errors[0]
 
     def _read_trimmed(self, first_index: int, stop: int) -> Iterator[LogEntry]:
-        """Beyond the archive, only the entries that another host has put back can be read."""
+        """Beyond the archive, only the entries that a host has put back can be read."""
         for entry in self.read_archive(first_index, stop):
             first_index = entry.index + 1
             yield entry
-        try:
-            for entry in self._read_chunks(self._read_manifests(first_index, stop)):
-                first_index = entry.index + 1
-                yield entry
-        except LogCorruptError:
-            if self.get_length() < stop:  # The log has been deleted.
-                raise
-            raise LogTrimmedError(
-                f"entry {first_index} has left etcd, and this host has not fetched it yet"
-            ) from None
+        while first_index < stop:
+            try:
+                for entry in self._read_chunks(self._read_manifests(first_index, stop)):
+                    first_index = entry.index + 1
+                    yield entry
+            except LogCorruptError:
+                if self.get_length() < stop:  # The log has been deleted.
+                    raise
+                if self.archive_path is not None:
+                    raise LogTrimmedError(
+                        f"entry {first_index} has left etcd, and this host has not fetched it yet"
+                    ) from None
+                self._request_entries(first_index)
+
+    def _request_entries(self, first_index: int) -> None:
+        """Wait until a host has put a batch back, and has therefore deleted the request."""
+        name, deadline_s = f"{READ_REQUESTS}{first_index}", time.monotonic() + self._timeout_s
+        self.write_stored_metadata(name, b"")
+        while self.read_metadata(name) is not None:
+            if time.monotonic() > deadline_s:
+                raise LogTrimmedError(
+                    f"entry {first_index} has left etcd, and no host has put it back within "
+                    f"{self._timeout_s:g} s. Only the launchers of a running job do that"
+                )
+            time.sleep(_REQUEST_POLL_INTERVAL_S)
 
     @contextmanager
     def _open_archive(self) -> Iterator[SqliteLog | None]:
@@ -279,9 +298,15 @@ class EtcdLog:
         for record in self.read_terms():
             if record.first_index < self.get_trimmed_length():
                 next(self._read_stored(record.first_index, record.first_index + 1))
-        with suppress(LogTrimmedError):  # A host has trimmed the log meanwhile.
-            for _ in self.read_entries(self.get_trimmed_length()):
-                pass
+        _, length, first_index = self._read_head()
+        while first_index < length:
+            try:
+                for entry in self._read_stored(first_index, length):
+                    first_index = entry.index + 1
+            except LogCorruptError:
+                if first_index >= (trimmed_length := self.get_trimmed_length()):
+                    raise
+                first_index = trimmed_length  # A host has trimmed the log meanwhile.
 
     def trim_entries(self, length: int, expected_metadata: dict[str, bytes]) -> None:
         """Delete the entries below length, unless a value of expected_metadata has changed."""

@@ -10,7 +10,8 @@ archive's length in etcd. These invariants hold:
 - A host serves entries only from a file that overlaps etcd in this way. Without a current archive,
   that is a damaged one or the mirror. So damage to different entries on all hosts loses none.
 - A host whose disk is old or empty publishes its shorter length. That stops the trimming, and asks
-  any other host to put the next entries back, one bounded batch at a time.
+  any other host to put the next entries back, one bounded batch at a time. A client without an
+  archive asks for such batches too, but does not stop the trimming.
 """
 
 import contextlib
@@ -27,7 +28,7 @@ from orbital_rebalancer.storage.commit_log import (
     LogTrimmedError,
     LogUnavailableError,
 )
-from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.storage.etcd_log import READ_REQUESTS, EtcdLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
 
 MAX_BATCH_ENTRY_COUNT = 4096
@@ -107,7 +108,9 @@ def exchange_entries(log: EtcdLog, host_index: int) -> None:
     if not (trimmed_length := log.get_trimmed_length()):
         return
     if (length := publish_archive_length(log, host_index)) > trimmed_length:
-        _serve_batches(log, trimmed_length, partial(_read_verified_archive, log, length))
+        read_entries = partial(_read_verified_archive, log, length)
+        _serve_batches(log, trimmed_length, read_entries)
+        _serve_clients(log, trimmed_length, read_entries)
     elif length == trimmed_length:
         _extend_archive(log, length + 1)
     else:
@@ -159,11 +162,28 @@ def _serve_batches(
     for host, host_length in _read_lengths(log).items():
         if host_length >= trimmed_length or str(host) in served:
             continue
-        first, batch, byte_count = max(host_length - 1, 0), list[LogEntry](), 0
-        for entry in islice(read_entries(first, trimmed_length), MAX_BATCH_ENTRY_COUNT):
-            batch.append(entry)
-            if (byte_count := byte_count + len(entry.payload)) > MAX_BATCH_BYTES and batch[1:]:
-                break
+        first = max(host_length - 1, 0)
+        batch = _take_batch(read_entries(first, trimmed_length))
         if first + len(batch) > host_length:
             log.put_entries(batch)
             log.write_stored_metadata(f"{_BATCHES}{host}", b"%d" % (first + len(batch)))
+
+
+def _serve_clients(
+    log: EtcdLog, trimmed_length: int, read_entries: Callable[[int, int], Iterator[LogEntry]]
+) -> None:
+    """Serve one request at a time. Its batch replaces earlier ones, and lasts until a trim."""
+    if requests := log.list_metadata(READ_REQUESTS):
+        if (first := min(map(int, requests))) < trimmed_length:
+            log.delete_trimmed_entries(first)
+            log.put_entries(_take_batch(read_entries(first, trimmed_length)))
+        log.write_metadata(f"{READ_REQUESTS}{first}", None)
+
+
+def _take_batch(entries: Iterator[LogEntry]) -> list[LogEntry]:
+    batch, byte_count = list[LogEntry](), 0
+    for entry in islice(entries, MAX_BATCH_ENTRY_COUNT):
+        batch.append(entry)
+        if (byte_count := byte_count + len(entry.payload)) > MAX_BATCH_BYTES and batch[1:]:
+            break
+    return batch

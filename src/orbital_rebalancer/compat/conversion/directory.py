@@ -84,7 +84,7 @@ def _convert_to_format_8(
 ) -> None:
     with open_deployment(scenario, options, secret) as deployment:
         log = StoppedLog(scenario, deployment, directory, range(0))
-        if options == read_identity(directory).options and is_unstarted_host(log):
+        if options.is_same_host(read_identity(directory).options) and is_unstarted_host(log):
             call_in_worker(partial(convert_unstarted_host, scenario, directory, options))
         else:
             call_in_worker(partial(convert_inputs, scenario, directory, options))

@@ -37,7 +37,7 @@ def require_unchanged_job(directory: RunDirectory, options: HostOptions, job: Jo
     """Raise InputError, which names each changed key and file. The product's code may differ."""
     stored = read_identity(directory)
     changes = list(_list_changes(directory, stored.description, _describe_job(job), job))
-    if stored.options != options:
+    if not options.is_same_host(stored.options):
         changes.append(f"the host options were {stored.options}")
     if not changes and stored.format_version == 1:
         changes += _list_changed_tiles(directory, job)

@@ -10,7 +10,7 @@ import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import InputError, translate_file_errors
-from orbital_rebalancer.datasets.sources import list_directory
+from orbital_rebalancer.datasets.sources import list_directory, list_source_files
 from orbital_rebalancer.jobs.snapshot.manifest import DeclaredEntry, Manifest, OriginalEntry
 from orbital_rebalancer.jobs.snapshot.store import FileStore, has_content, hash_content
 from orbital_rebalancer.jobs.snapshot.user_code import find_module
@@ -32,7 +32,12 @@ def describe_original(key: str, path: str) -> OriginalEntry:
     """The images are not hashed, since reading them all would take longer than a small run."""
     if key != "data.source":
         return OriginalEntry(encode_path(path), hash_content(path))
-    statuses = {name: os.stat(f"{path}/{name}" if name else path) for name in list_files(path)}
+    names = list_source_files(Path(path)) if os.path.isdir(path) else [""]
+    statuses = {
+        name: os.stat(f"{path}/{name}" if name else path)
+        for name in names
+        if "__pycache__/" not in name
+    }
     sizes = [(name, status.st_size) for name, status in statuses.items()]
     times = [status.st_mtime_ns for status in statuses.values()]
     hashes = (xxh3_128_hexdigest(ascii(values).encode()) for values in (sizes, times))
