@@ -1,4 +1,4 @@
-"""The liveness condition: once the faults are over, the cluster recovers in bounded time."""
+"""Once the faults are over, every satellite that the ground reaches recovers in bounded time."""
 
 import numpy as np
 
@@ -36,12 +36,11 @@ class RecoveryMonitor:
         self._world = world
         self._committed = committed
         self._epoch_counts = np.zeros(world.satellite_count, np.int64)
-        self._idle_epoch_count = 0
 
     def has_recovered(self, committed: CommittedState) -> bool:
         """Whether a round has committed with no satellite silent and no tile missing.
 
-        Raise AssertionError once that is overdue.
+        Raise AssertionError once a satellite is overdue. progress.py bounds the round's time.
         """
         previous = self._committed
         if committed.epoch <= previous.epoch:
@@ -55,8 +54,7 @@ class RecoveryMonitor:
             self._epoch_counts[~committed.silent] = 0
         is_reachable = _find_reachable(self._world, previous.time_s, committed.time_s)
         self._epoch_counts += is_pending & is_reachable
-        self._idle_epoch_count += not is_pending.any()
-        assert max(self._idle_epoch_count, *self._epoch_counts) < RECOVERY_EPOCH_COUNT, (
+        assert self._epoch_counts.max() < RECOVERY_EPOCH_COUNT, (
             f"no recovery by epoch {committed.epoch}: silent satellites "
             f"{np.flatnonzero(committed.silent).tolist()}, missing tiles {missing_counts.tolist()}"
         )

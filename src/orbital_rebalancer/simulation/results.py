@@ -16,7 +16,7 @@ from orbital_rebalancer.records.scheduled_transfers import get_spans
 from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, BudgetSimulation
 from orbital_rebalancer.simulation.capture_simulator import CAPTURE_SEEDS, CaptureSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
-from orbital_rebalancer.simulation.driver import split_history
+from orbital_rebalancer.simulation.driver import InProcessCluster, split_history
 from orbital_rebalancer.simulation.fedbuff_simulator import (
     FEDBUFF_SEEDS,
     FedBuffSimulation,
@@ -27,12 +27,18 @@ from orbital_rebalancer.simulation.meter_audit import assert_meter_covers_debits
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
+from orbital_rebalancer.simulation.progress import ProgressOracle
 from orbital_rebalancer.simulation.simulator import Simulation
 from orbital_rebalancer.simulation.storage_faults import (
     FIRST_STORAGE_SEED,
     build_storage_simulation,
 )
 from orbital_rebalancer.simulation.strict_simulator import FIRST_STRICT_SEED, StrictOrbitSimulation
+from orbital_rebalancer.simulation.table_simulator import (
+    TABLE_SEEDS,
+    build_table_cluster,
+    draw_table_case,
+)
 from orbital_rebalancer.simulation.world_simulator import FIRST_WORLD_SEED, WorldSimulation
 
 
@@ -42,7 +48,7 @@ class SeedResult:
 
     seed: int
     error: str | None
-    """The traceback of a deadlock, a failed recovery or an exception in the production code."""
+    """The traceback of a deadlock, a stall or an exception in the production code."""
     check: CheckResult
     coverage: Counter[str]
     digest: str
@@ -82,13 +88,37 @@ def _build_simulation(seed: int) -> Simulation:
     return OrbitSimulation(seed) if seed >= FIRST_ORBIT_SEED else Simulation(seed)
 
 
+def _audit_run(run: Simulation | InProcessCluster, repair_s: float) -> None:
+    payloads = [entry.payload for entry in run.log.read_entries()]
+    assert_meter_covers_debits(run.job.world.energy, payloads, run.events)
+    ProgressOracle(run.job, payloads, run.events, repair_s).assert_progress()
+
+
+def _run_table_seed(seed: int) -> SeedResult:
+    cluster, error = build_table_cluster(draw_table_case(seed)), None
+    try:
+        while cluster.run_step():
+            pass
+        _audit_run(cluster, 0.0)
+    except Exception:
+        error = traceback.format_exc()
+    check, entries = cluster.check_history(), list(cluster.log.read_entries())
+    features = list_orbit_features((entry.payload for entry in entries), cluster.events)
+    coverage = Counter(f"seeds.{feature}" for feature in features)
+    coverage.update(f"fault.{fault.kind}" for fault in cluster.job.faults)
+    coverage["examined_events"] = check.event_count
+    digest = hashlib.sha256(encode([entries, cluster.events])).hexdigest()
+    return SeedResult(seed, error, check, coverage, digest)
+
+
 def run_seed(seed: int) -> SeedResult:
     """Simulate seed. The checker examines the history even if the run ends in an error."""
+    if seed in TABLE_SEEDS:
+        return _run_table_seed(seed)
     simulation, error = _build_simulation(seed), None
     try:
         simulation.run()
-        payloads = (entry.payload for entry in simulation.log.read_entries())
-        assert_meter_covers_debits(simulation.job.world.energy, payloads, simulation.events)
+        _audit_run(simulation, simulation.repair_s)
     except Exception:
         error = traceback.format_exc()
     job, log, events = simulation.job, simulation.log, simulation.events

@@ -106,6 +106,9 @@ class Simulation:
     ) -> None:
         self.rng = Random(seed)
         self.fault_counts: Counter[str] = Counter()
+        self.repair_s = 0.0
+        """The boundary that has ended the last fault without a FaultInjected event."""
+        self._repaired_fault_count = 0
         self.job = self._adapt_job(job or build_small_job(get_job_index(seed)))
         self._has_long_transfers = get_job_index(seed) >= JOB_COUNT
         self.network = Network(self.rng)
@@ -295,6 +298,10 @@ class Simulation:
         if tag.term >= self._announced_term:
             self._announced_term = tag.term
             self.events.append(EpochStarted(tag.term, tag.epoch))
+        is_down = self.find_down_satellites() - stopped_satellites
+        if is_down or self._cut_links or self.fault_counts.total() > self._repaired_fault_count:
+            self.repair_s = max(self.repair_s, effect.interval_s[0])
+        self._repaired_fault_count = self.fault_counts.total()
         if not self._rates or self.rng.random() < 0.4:
             self._cut_links.clear()
         for node in self.satellites:
