@@ -12,6 +12,8 @@ import argparse
 import sys
 
 import chain
+import probations
+import probes
 import reports
 import roles
 import supply
@@ -24,11 +26,13 @@ MODELS = {
     "supply": supply.SupplyModel,
     "reports": reports.ReportModel,
     "watch": watch.WatchModel,
+    "probes": probes.ProbeModel,
+    "probations": probations.ProbationModel,
 }
 CLAUSES = {
     clause: (module, model_class)
     for module, model_class in zip(
-        (chain, roles, supply, reports, watch), MODELS.values(), strict=True
+        (chain, roles, supply, reports, watch, probes, probations), MODELS.values(), strict=True
     )
     for clause in module.CLAUSES
 }
@@ -51,6 +55,10 @@ ABLATION_BOUNDS = {
     "rescuer_without_standbys": Bounds(4, plan_count=0, fault_count=0),
     "abandoned_fork_stops": Bounds(message_count=1, fault_count=0, rescue_count=0),
     "abandoned_fork_yields": Bounds(2, plan_count=2, message_count=1, fault_count=0),
+    "repeated_refusal": Bounds(fault_count=2),
+    "probe_rotation": Bounds(fault_count=2),
+    "own_probation": Bounds(plan_count=8, rescue_count=2),
+    "probation_timeout": Bounds(plan_count=8),
     "pooled_entries": Bounds(plan_count=4),
     "reordering_streak": Bounds(plan_count=4),
 }

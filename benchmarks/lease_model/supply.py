@@ -15,9 +15,10 @@ CLAUSES = {
     "uplink_fallback": "the ground only ever asks the checkpoint holders",
     "proof_of_life": "the ground uplinks the model with the grant",
     "uplink_outlasts_timeout": "the ground replaces a holder during its own uplink",
+    "repeated_uplink": "a relay drops an uplink whose name it has delivered before",
 }
 """By name, the behaviour without the clause."""
-PROGRESS_CLAUSES = ("uplink_fallback",)
+PROGRESS_CLAUSES = ("uplink_fallback", "repeated_uplink")
 COMMITTED, EARLIER, ABANDONED, BROADCAST = "committed", "earlier", "abandoned", "broadcast"
 VIOLATIONS = {
     EARLIER: "P2: the weights roll back",
@@ -37,6 +38,8 @@ class SupplyState(NamedTuple):
     """Whether the ground has received one from holder."""
     is_uplinking: bool = False
     has_leader: bool = False
+    is_delivered: bool = False
+    """Whether a relay has delivered the uplink to holder."""
     was_crashed: bool = False
     """Whether holder had crashed before its grant. Only a property reads it."""
 
@@ -60,7 +63,7 @@ class SupplyModel:
             if len(state.crashed) < self.bounds.fault_count:
                 yield self.crash_satellite, satellite
             yield from ((self.forward_copy, satellite, target) for target in sorted(state.waiting))
-        for method in self.receive_grant, self.receive_request, self.start_uplink:
+        for method in self.receive_grant, self.receive_request, self.start_uplink, self.lose_model:
             yield (method,)
         yield from ((self.end_uplink, is_delivered) for is_delivered in (False, True))
 
@@ -84,6 +87,7 @@ class SupplyModel:
             holder=satellite,
             grant_count=state.grant_count + 1,
             has_request=False,
+            is_delivered=False,
             was_crashed=satellite in state.crashed,
         )
 
@@ -119,15 +123,27 @@ class SupplyModel:
     def end_uplink(self, state, is_delivered):
         if not state.is_uplinking:
             return None
+        is_delivered &= not (state.is_delivered and self.removed_clause == "repeated_uplink")
         has_leader = state.has_leader or (is_delivered and state.holder in state.waiting)
-        return state._replace(is_uplinking=False, has_leader=has_leader)
+        is_delivered |= state.is_delivered
+        return state._replace(is_uplinking=False, has_leader=has_leader, is_delivered=is_delivered)
+
+    def lose_model(self, state):
+        """The holder restarts from a disk that has its grant, but not the uplink."""
+        return state._replace(has_leader=False) if state.is_delivered else None
 
     def find_state_violation(self, state):
         return None
 
     def find_progress_violation(self, state):
-        """Without further faults, a grant to any running satellite makes it lead."""
+        """Without further faults, a grant to any running satellite makes it lead.
+
+        A holder that answers is not replaced, so it needs a successful uplink.
+        """
         state = self.end_uplink(state, False) or state
+        uplink = self.start_uplink(state) if state.holder in state.waiting else None
+        if uplink and not self.end_uplink(uplink, True).has_leader:
+            return "progress: the holder asks for the model for ever"
         for holder in set(self.satellites) - state.crashed if not state.has_leader else ():
             later = self.receive_grant(self.send_grant(state._replace(grant_count=0), holder))
             uplink = self.start_uplink(self.receive_request(later))

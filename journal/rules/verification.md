@@ -72,8 +72,8 @@ truncation that follows it.
 
 ### The model of the lease protocol
 
-`benchmarks/lease_model` has explicit-state models of the chain, of the leaders' and standbys' roles, and of how a new leader gets its
-model. Change the model before you change one of these rules. `ablate` prints a shortest counterexample for each clause that it removes.
+`benchmarks/lease_model` has explicit-state models of the chain, of the leaders' and standbys' roles, of how a new leader gets its
+model, of the order of reports and heartbeats, of refused probes, and of probations. Change the model before you change one of these rules. `ablate` prints a shortest counterexample for each clause that it removes.
 
 ```text
 python benchmarks/lease_model ablate

@@ -18,6 +18,8 @@ CLAUSES = """
     proof_of_life uplink_outlasts_timeout separate_sums separate_handoffs lease_entry
     repeated_entries pooled_entries newer_checkpoint reordering reordering_streak reordering_timeout
     newest_heartbeat named_branch commit_reviews_watch heartbeat_per_fork abandoned_fork_yields
+    repeated_uplink refused_probe refusal_keeps_lease disconnected_rescuer refusing_gateways
+    repeated_refusal probe_rotation own_probation heard_probation probation_timeout
 """.split()  # noqa: SIM905
 
 
@@ -41,6 +43,8 @@ def test_each_removed_clause_has_a_counterexample():
         "search chain plan_count=1",
         "search reports plan_count=4",
         "search watch plan_count=5",
+        "search probes fault_count=2",
+        "search probations plan_count=14 rescue_count=3",
     ],
 )
 def test_full_rules_have_no_counterexample(command):

@@ -42,6 +42,7 @@ from orbital_rebalancer.protocol.orbit.report_order import Extension, is_obsolet
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.lease_rules import MESSAGE_BUDGET_SHARE, MIN_HEARTBEAT_INTERVAL_S
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease, Succession
+from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 HEARTBEAT_SLACK_S = 2.0
@@ -181,10 +182,8 @@ class LeaseManager:
         if isinstance(call, Transmit) and parcel is not None:
             yield from forwarder.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
-            is_probe = not state.probes.keys().isdisjoint((parcel.bundle, parcel.key))
-            if call.is_accepted and is_probe and not state.is_probed:
-                yield from self._note_probe_departure(call.target)
-            state.is_refused |= is_probe and call.is_sent and not call.is_accepted
+            if not state.probes.keys().isdisjoint((parcel.bundle, parcel.key)):
+                yield from self._note_probe_hop(call)
             yield from forwarder.acknowledge_parcel(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
@@ -314,6 +313,16 @@ class LeaseManager:
             state.suspects = []
         state.probation_end_s = 0.0
         self._grants.cancel_supply()
+
+    def _note_probe_hop(self, call: Acknowledge) -> Effects[None]:
+        state = self._state
+        if call.is_accepted:
+            state.refusing_relays = [node for node in state.refusing_relays if node != call.target]
+            if not state.is_probed:
+                yield from self._note_probe_departure(call.target)
+        elif call.is_sent:
+            state.is_refused = True
+            state.refusing_relays = sorted({*state.refusing_relays, call.target})
 
     def _note_probe_departure(self, relay: int) -> Effects[None]:
         """The timeout starts again if the probe has reached relay later than planned."""
@@ -509,6 +518,7 @@ class LeaseManager:
             self._note_obstacle((yield from self._grants.send_grant(state.rescuer)))
         elif not state.is_probed:
             if not (yield from self._choose_rescuer_elsewhere()):
+                self._rotate_probe_target()
                 yield from self._send_probe()
         elif time_s < state.bundle_queue.reassembly_deadline_s or (
             has_answered and self._grants.is_uplinking
@@ -522,8 +532,8 @@ class LeaseManager:
         state, time_s = self._state, self._forwarder.time_s
         if time_s >= state.expiry_s:
             return False
-        state.suspects = list(dict.fromkeys([*state.suspects, state.leader]))
-        schedule = (yield from self._grants.plan_rescue(state.suspects)).schedule
+        state.suspects = state.list_silent_leaders()
+        schedule = yield from self._plan_rescue()
         if schedule is None:
             state.expect_heartbeat(time_s + self._outbox.compute_interval_s())
             return True
@@ -532,22 +542,34 @@ class LeaseManager:
         yield from self._schedule_rescue(schedule.successor, schedule.deadline_s)
         return True
 
-    def _choose_rescuer_elsewhere(self) -> Effects[bool]:
-        """Return whether a group without the leader gets a rescuer, since no probe can leave.
+    def _plan_rescue(self) -> Effects[Schedule | None]:
+        excluded = [*self._state.list_silent_leaders(), *self._state.refusing_relays]
+        return (yield from self._grants.plan_rescue(excluded)).schedule
 
-        The stations may be at fault, so this happens only once, and never ends the lease.
+    def _choose_rescuer_elsewhere(self) -> Effects[bool]:
+        """Return whether a group without a silent leader gets a rescuer, since no probe can leave.
+
+        The stations may be at fault, so this never ends the lease. See lease_model/probes.py.
         """
         state = self._state
-        if not state.is_refused or state.suspects:
+        if not state.is_refused:
             return False
-        schedule = (yield from self._grants.plan_rescue([state.leader])).schedule
+        schedule = yield from self._plan_rescue()
         if schedule is None or schedule.successor is None:
             return False
-        if (yield from self._grants.are_connected(schedule.successor, state.leader)):
-            return False  # the probe could have gone that way
-        state.suspects = [state.leader]
+        for leader in state.list_silent_leaders():
+            if (yield from self._grants.are_connected(schedule.successor, leader)):
+                return False  # a probe can go that way
+        state.suspects = state.list_silent_leaders()
         yield from self._schedule_rescue(schedule.successor, schedule.deadline_s)
         return True
+
+    def _rotate_probe_target(self) -> None:
+        """After a refusal, probe the next silent leader, whose group may be reachable again."""
+        state = self._state
+        if state.is_refused and state.suspects:
+            state.suspects = leaders = state.list_silent_leaders()
+            state.leader = leaders[(leaders.index(state.leader) + 1) % len(leaders)]
 
     def _schedule_rescue(self, rescuer: int, grant_s: float) -> Effects[None]:
         state, probation_s = self._state, (yield from self._compute_probation_s())

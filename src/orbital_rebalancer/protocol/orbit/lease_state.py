@@ -47,6 +47,8 @@ class LeaseState(msgspec.Struct):
     """Whether one of probes has left."""
     is_refused: bool = False
     """Whether the first hop of one has failed, which the station or the satellite has caused."""
+    refusing_relays: list[int] = []
+    """The targets of such hops since a leader was last heard, unless they have accepted another."""
     heartbeats: list[Heartbeat] = []
     """See add_heartbeat."""
     is_stopping: bool = False
@@ -93,6 +95,10 @@ class LeaseState(msgspec.Struct):
         self.due_s, self.probes, self.is_probed, self.rescuer = due_s, {}, False, None
         self.probe_deadline_s, self.is_refused = math.inf, False
 
+    def list_silent_leaders(self) -> list[int]:
+        return list(dict.fromkeys([*self.suspects, self.leader]))
+
     def watch_leader(self, leader: int, due_s: float) -> None:
         self.leader = self.last_leader = leader
+        self.refusing_relays = []
         self.expect_heartbeat(due_s)
