@@ -43,7 +43,7 @@ the candidates that exceed it rank last.
 
 A roll-out ends as soon as it cannot win. These limits bound the planner's CPU time:
 
-- A candidate is skipped if the cost model, even on ideal data, takes three times as long as the best one. For a move, that factor is 1.25.
+- A move is skipped if the cost model, even on ideal data, takes 1.25 times as long as the best candidate. No other candidate is skipped.
 - After 128 scheduled epochs, or fewer for large fleets and long epochs, a roll-out extrapolates its pace.
 - Moves are tried in the order of their estimates. From about 200 satellites on, there may be time only for the first few.
 
@@ -139,7 +139,7 @@ The path search rates a leader by the links to the largest group of its cohort, 
 or a drained relay cannot afford more. A second candidate leads from such a minor group.
 Progress does not count once a contact table leaves the leader no route to the ground.
 
-The two standbys are the nearest members that can pay for the steps. They do not train, so a small cohort has none: it
+The two standbys are the nearest members that can pay for the steps, and have at most an eighth of the cohort's speed. They do not train, so a small cohort has none: it
 needs 40 members, or at least 10 and half of the fleet. A leader that is planned to train alone has none either.
 
 If the mesh is split, `planned` also considers a path on which tiles travel with the leader. This *stock* stays in the leader's *subnet*: the satellites that persistent links
@@ -165,7 +165,7 @@ can receive the model and return its update within `training.max_contact_wait_s`
 |---|---|
 | `min_participation = "auto"` | The fewest satellites, from 20, that need at most 1% more rounds than all. They take turns, unless the search has chosen only the balanced ones: the others then never train. Only the chosen count as eligible, and a commit needs a quarter of them. |
 | A share | A commit needs that share of the eligible. The deadline admits 20% of the rest as spares, or 50% while over 1% are suspects, but not those that would triple the round. |
-| `samples_per_round = "auto"` | The deadline with the least duration × predicted rounds. Each satellite draws what its time, energy and tiles allow. |
+| `samples_per_round = "auto"` | The deadline with the least duration × predicted rounds. Each satellite draws what its time, energy and tiles allow, [unless a few tiles would then dominate](../bugs/fast-satellite-idles-job.md). |
 | An integer | The first deadline at which enough satellites draw that many, plus up to 20% for stragglers. Late, slow or drained ones draw fewer. |
 
 If over 2,000 satellites could train, `min_participation = "auto"` first keeps only those nearest to the leader. It keeps the fewest,

@@ -1,5 +1,6 @@
 """The epochs execute what the search, the policy or a saved table has decided."""
 
+import dataclasses
 from itertools import combinations
 
 import numpy as np
@@ -67,10 +68,67 @@ def test_full_first_moves_after_an_empty_solve():
     assert snapshot.held_counts.tolist() == [[50, 50], [50, 50]]
 
 
+def find_first_epoch(planner, snapshot, is_match, end_s):
+    """Return the first schedule before end_s for which is_match is true, or None."""
+    while snapshot.time_s < end_s:
+        if is_match(schedule := planner.schedule_epoch(snapshot)):
+            return schedule
+        snapshot = advance_snapshot(snapshot, schedule, planner.world)
+    return None
+
+
+def has_transfers(schedule):
+    return len(schedule.transfers) > 0
+
+
+@pytest.mark.parametrize("start_s", [500, 570])
+def test_backoff_of_the_solves_does_not_skip_a_short_contact(start_s):
+    contacts = connect_pairs([(3, 0), (0, 1)]) + connect_pairs([(1, 2)], start_s, start_s + 30)
+    overrides = {"planner.policy": "full", "training.samples_per_round": 128}
+    overrides |= {"training.tiles_per_s": 10, "training.max_contact_wait_s": 20}
+    scenario, world = build_table_world(3, contacts, overrides)
+    planner = build_planner(scenario, world, [[200, 0], [200, 0], [200, 600]])
+    assert find_first_epoch(planner, planner.build_initial_snapshot(), has_transfers, start_s + 30)
+
+
+def test_move_starts_although_the_rounds_of_a_fast_leader_reach_no_sender():
+    contacts = [(*row, 0.04) for row in connect_pairs(list(combinations(range(4), 2)))]
+    overrides = ORBIT | {"planner.policy": "planned", "training.tiles_per_s": 0.01}
+    overrides |= {"training.flops": 1e13, "data.tile_bytes": 1e5}
+    scenario, world = build_table_world(4, contacts + connect_pairs([(4, 0)]), overrides)
+    world = dataclasses.replace(world, tiles_per_s=np.array([500, 0.01, 0.01, 0.01]))
+    planner = build_planner(scenario, world, [[10] * 10] + [[400] * 10] * 3)
+    assert find_first_epoch(planner, planner.build_initial_snapshot(), has_transfers, 15)
+
+
+def test_full_first_moves_soon_after_the_storage_is_free_again():
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), FULL_FIRST)
+    planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
+    snapshot = planner.build_initial_snapshot()
+    while snapshot.time_s < 250:
+        snapshot = replace(snapshot, retained_counts=np.full(2, 20))
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    snapshot = replace(snapshot, retained_counts=None)
+    assert find_first_epoch(planner, snapshot, has_transfers, snapshot.time_s + 100)
+
+
+@pytest.mark.parametrize("obstacle", ["lost tiles", "full stores"])
+def test_full_first_trains_at_once_if_no_move_can_improve_the_balance(obstacle):
+    overrides = FULL_FIRST | {"ground.archive": False, "data.storage_bytes": 100 * 27e6}
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), overrides)
+    counts = np.full((2, 2), 50) if obstacle == "lost tiles" else 100 * np.eye(2, dtype=int)
+    planner = build_planner(scenario, world, counts)
+    snapshot = planner.build_initial_snapshot()
+    if obstacle == "lost tiles":
+        snapshot = replace(snapshot, held_counts=counts - [[20, 0], [0, 0]])
+    assert len(planner.schedule_epoch(snapshot).training)
+
+
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
 @pytest.mark.parametrize("crosslink_end_s", [2000, 50000])
 def test_full_first_trains_before_a_short_contact_table_ends(aggregator, crosslink_end_s):
-    overrides = FULL_FIRST | {"training.aggregator": aggregator, "data.storage_bytes": 100 * 27e6}
+    overrides = FULL_FIRST | {"training.aggregator": aggregator}
+    overrides |= {"data.tile_bytes": 1e15, "data.storage_bytes": 1e18}  # No contact fits a tile.
     contacts = connect_pairs([(2, 0)], end_s=2000) + connect_pairs([(0, 1)], end_s=crosslink_end_s)
     scenario, world = build_table_world(2, contacts, overrides)
     planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))

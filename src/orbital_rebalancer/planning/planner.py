@@ -582,7 +582,8 @@ class Planner:
         """Draft the epoch. If it waits for a solve, draft it again from the snapshot after that."""
         state.is_training |= self.scenario.planner.policy != "full-first"
         draft, plan = self._draft_epoch(snapshot, state)
-        is_busy = state.adopted_flows or state.pending_flows or snapshot.time_s < state.next_solve_s
+        is_due = draft.forest.deadline_s > state.next_solve_s
+        is_busy = state.adopted_flows or state.pending_flows or not is_due
         flows = None
         if not is_busy and len(draft.hops) and self._can_block(snapshot, draft):
             start_s = snapshot.time_s + self.strategy.charge_planning(snapshot.leader is not None)
@@ -596,15 +597,26 @@ class Planner:
             return snapshot, draft, plan
         return snapshot, *self._draft_epoch(snapshot, state)
 
+    def _count_movable_tiles(self, snapshot: PlannerInput) -> int:
+        """Return the tiles that full balance lacks, and that some satellite can spare and store."""
+        balanced_counts = compute_balanced_counts(self.initial_counts)
+        owned_counts = snapshot.held_counts + self.scenario.ground.archive * snapshot.missing_counts
+        has_storage = self.redistributor.count_free_tiles(snapshot) > 0
+        has_storage |= owned_counts.sum(1) > snapshot.held_counts.sum(1)
+        if snapshot.retained_counts is not None:
+            has_storage |= snapshot.retained_counts > 0
+        deficits = has_storage @ (balanced_counts - snapshot.held_counts).clip(0)
+        return int(np.minimum(deficits, (owned_counts - balanced_counts).clip(0).sum(0)).sum())
+
     def _has_finished_moving(self, snapshot: PlannerInput, state: PlannerState) -> bool:
         """Return whether the policy full-first should start to train."""
-        deficits = compute_balanced_counts(self.initial_counts) - snapshot.held_counts
         timeout_s = TUNING.max_stalled_orbit_count * self.world.energy.period_s.max()
         end_s = min(self._training.horizon_s, find_ground_end_s(self.world, is_uplink=False))
         if snapshot.leader is None:
             end_s = min(end_s, find_ground_end_s(self.world, is_uplink=True))
         return bool(
-            deficits.clip(0).sum() <= TUNING.balance_tolerance * snapshot.held_counts.sum()
+            self._count_movable_tiles(snapshot)
+            <= TUNING.balance_tolerance * snapshot.held_counts.sum()
             or snapshot.time_s - state.busy_until_s > timeout_s
             or snapshot.time_s > TUNING.max_moving_horizon_share * end_s
         )
@@ -624,8 +636,13 @@ class Planner:
         )
         draft = self._draft_around_faults(snapshot, state, reservation) if may_train else None
         budget = self._get_round_budget(state)
-        if draft and not self._should_skip_round(snapshot, state, draft, plan):
-            redraft = partial(self._draft_round, state=state, reservation=reservation)
+        redraft = partial(self._draft_round, state=state, reservation=reservation)
+        is_skipped = draft is not None and self._should_skip_round(snapshot, state, draft, plan)
+        if draft and is_skipped and draft.omits_most_tiles:
+            # A longer round has the tiles that the pause would wait for.
+            draft = redraft(snapshot, needs_most_tiles=True)
+            is_skipped = draft is not None and self._should_skip_round(snapshot, state, draft, plan)
+        if draft and not is_skipped:
             arguments = self._training, self.world, budget, snapshot, state, draft, redraft
             if draft := select_safe_round(*arguments):
                 return draft, plan
@@ -652,7 +669,12 @@ class Planner:
         if snapshot.time_s - state.busy_until_s > max_wait_s:
             return False  # The target needs further versions, and the prediction may be wrong.
         unreached_sources = {route.source for route in plan.routes} - {*draft.forest.members}
-        if unreached_sources and self.strategy.has_direct_move(snapshot.leader, state.decision):
+        is_planned = self.scenario.planner.policy == "planned"
+        if (
+            unreached_sources
+            and is_planned
+            and self.redistributor.blocks_move(snapshot, state, draft)
+        ):
             return True  # Only the satellites in an epoch's forest can send tiles.
         recipe, predictor, _ = self.strategy.get_current_option(state)
         may_wait = snapshot.leader is not None or sends_one_gradient(recipe.algorithm)
@@ -725,7 +747,11 @@ class Planner:
         return None if draft_from(healthy)[1] < limit_s else draft
 
     def _draft_round(
-        self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        reservation: TransferReservation,
+        needs_most_tiles: bool = False,
     ) -> RoundDraft | None:
         """Schedule the decided action on the exact contacts, or else with any trainers."""
         action, training = state.decision.action, self._training
@@ -772,7 +798,7 @@ class Planner:
             if draft := draft_round(
                 RoundModel(scenario, self.world, predictor, budget),
                 replace(snapshot, held_counts=held_counts),
-                demand._replace(is_direct=is_direct),
+                demand._replace(is_direct=is_direct, needs_most_tiles=needs_most_tiles),
                 round_s if training.min_participation == "auto" else state.round_s,
                 reservation,
             ):

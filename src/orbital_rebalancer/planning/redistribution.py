@@ -17,6 +17,7 @@ from orbital_rebalancer.planning.leadership.lease_planner import needs_restorati
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows, decode_state
 from orbital_rebalancer.planning.restoration_planner import count_satellite_hops
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.paths import label_components
 from orbital_rebalancer.planning.routing.plan_energy import (
     compute_plan_energy,
     get_contact_rows,
@@ -29,7 +30,9 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
     TransferReservation,
     draft_control_epoch,
+    omits_connected_satellites,
 )
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.pricing import compute_surplus_energy
 from orbital_rebalancer.planning.search.cost_model import LENGTH_RATIOS
 from orbital_rebalancer.planning.search.strategy import Strategy
@@ -85,6 +88,12 @@ class Redistributor:
     def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
         return count_free_tiles(self._scenario, self._world, snapshot)
 
+    def blocks_move(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
+        """Return whether draft may be too short for its plan to reach the senders of a move."""
+        return self._strategy.has_direct_move(
+            snapshot.leader, state.decision
+        ) or omits_connected_satellites(self._world, self._budget, snapshot, draft)
+
     def solve_beside_round(
         self,
         snapshot: PlannerInput,
@@ -136,8 +145,7 @@ class Redistributor:
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
             if not is_planned and state.is_training and (2 * surplus_wh < budgets_wh).any():
                 floor_count = int(state.decision.action.floor_count)
-        if self._strategy.has_direct_move(snapshot.leader, state.decision):
-            # A round of the leader alone can be too short for its plan to reach any sender.
+        if self.blocks_move(snapshot, state, draft):
             draft = draft_control_epoch(self._world, self._budget, snapshot, interval_s)
         routing = self._build_state(snapshot, draft, budgets_wh)
         routing = replace(routing, waits_for_contacts=not state.is_training)
@@ -162,7 +170,9 @@ class Redistributor:
         plan = self._fit_energy_budget(plan, snapshot, state, min_wh)
         backoff_count = min(max(2 * state.backoff_count, 1), TUNING.max_backoff_interval_count)
         state.backoff_count = float(backoff_count * plan.is_empty)
-        state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
+        state.next_solve_s = 0.0
+        if plan.is_empty:
+            state.next_solve_s = self._find_backoff_end(snapshot, state, start_s, interval_s)
         if demand.is_empty:
             return None
         wall_s, is_in_orbit = time.perf_counter() - wall_start_s, snapshot.leader is not None
@@ -170,6 +180,23 @@ class Redistributor:
         is_displaced = np.minimum(self.compute_plan_energy(plan), budgets_wh) > surplus_wh
         displaced = tuple(np.flatnonzero(is_displaced).tolist())
         return SolvedFlows(plan.to_bytes(), snapshot.time_s, ready_s, displaced, demand.reason)
+
+    def _find_backoff_end(
+        self, snapshot: PlannerInput, state: PlannerState, start_s: float, interval_s: float
+    ) -> float:
+        """Return when a solve is due after an empty one for interval_s from start_s.
+
+        The backoff follows the cost of a solve, not the length of an epoch. It ends with the first
+        contact between two satellites that were not connected at start_s.
+        """
+        planning_s = self._strategy.charge_planning(snapshot.leader is not None)
+        unit_s = max(TUNING.interval_share * TUNING.slot_s, planning_s / TUNING.blocking_share)
+        end_s = start_s + state.backoff_count * min(interval_s, unit_s)
+        links, count = get_links(self._world, start_s, end_s), self._world.satellite_count
+        links = links.select(links.is_crosslink(count))
+        labels = label_components(links.select(links.start_s <= start_s), count)
+        is_joining = labels[links.source] != labels[links.target]
+        return float(links.start_s.min(initial=end_s, where=is_joining))
 
     def _compute_mandatory_energy(self, snapshot: PlannerInput, end_s: float) -> FloatArray:
         """Return what a fixed policy's moves may spend by end_s, even if training could use it."""

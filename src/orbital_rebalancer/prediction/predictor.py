@@ -76,6 +76,13 @@ def bind_held_counts(
     return predictor
 
 
+def scale_lost_accuracy(predictor: Predictor, ratio: float) -> Predictor:
+    """Let the built-in predictor assume that few tiles and absent classes cost ratio times more."""
+    if isinstance(predictor, BuiltinPredictor):
+        return msgspec.structs.replace(predictor, overrun=ratio**2 * predictor.overrun)
+    return predictor
+
+
 def bind_regions(
     predictor: Predictor, held_counts: FloatArray | IntArray, turnover: float = 1.0
 ) -> Predictor:

@@ -15,7 +15,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     _wastes_energy,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.planning.scheduling.standbys import MAX_PARCEL_WH, choose_standbys
 from orbital_rebalancer.planning.search.actions import Action
 
 
@@ -76,6 +76,25 @@ def test_charged_satellite_trains_alone_if_it_has_the_classes_of_the_drained(
         RoundModel(scenario, world, predictor, budget), snapshot, demand, 0.0, TransferReservation()
     )
     assert (draft and draft.training["satellite"].tolist()) == expected
+
+
+def test_charged_leader_trains_alone_if_the_reserve_for_parcels_drains_the_others():
+    contacts = connect_pairs([(8, 0), *((0, index) for index in range(1, 8))], rate_bps=3e8)
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    overrides |= {"training.tiles_per_s": 0.1, "training.samples_per_round": 1}
+    overrides |= {"energy.allowance_wh_per_orbit": 17, "energy.eclipse_factor": 1}
+    scenario, world = build_table_world(8, contacts, overrides)
+    planner = build_planner(scenario, world, np.full((8, 2), 1000))
+    snapshot, budget = planner.build_initial_snapshot(), planner.budget
+    snapshot = msgspec.structs.replace(snapshot, leader=0)
+    _, predictor, demand = planner.strategy.get_option(Action(is_in_orbit=True))
+    spare_wh = np.where(np.arange(8) == 0, 10, MAX_PARCEL_WH + 2.5 * budget.sample_wh)
+    levels_wh = snapshot.levels_wh - budget.compute_spare_energy(snapshot, 0.0) + spare_wh
+    snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
+    draft = draft_round(
+        RoundModel(scenario, world, predictor, budget), snapshot, demand, 0.0, TransferReservation()
+    )
+    assert (draft and draft.training["satellite"].tolist()) == [0]
 
 
 def test_standbys_are_not_reached_through_drained_relays():

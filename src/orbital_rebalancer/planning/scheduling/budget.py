@@ -28,7 +28,7 @@ RELAY_HOP_COUNT = 8
 """Model hops that training leaves affordable at any time."""
 
 TYPICAL_LINK_WINDOW_S = 300.0
-"""The typical link has the median rate of the contacts up to this time."""
+"""The typical link has the median rate of the crosslinks up to this time."""
 
 MAX_RELAY_CAPACITY_SHARE = 0.25
 """Bound on the relay reserve, as a share of the battery's capacity above the floor."""
@@ -65,6 +65,20 @@ def sum_radio_energy(
     return np.asarray((transmit_s * energy.transmit_w + receive_s * energy.receive_w) / HOUR_S)
 
 
+def _list_typical_rates(world: World, horizon_s: float) -> FloatArray:
+    """Return the rates of the first crosslinks, or of the first passes in a fleet without any.
+
+    Relays, tiles and the leader's state use only crosslinks, however many passes there are.
+    """
+    period_s = min(float(world.energy.period_s.max()), horizon_s)
+    for end_s in TYPICAL_LINK_WINDOW_S, period_s if world.contacts.is_computed else horizon_s:
+        links = get_links(world, 0.0, end_s)
+        if (is_crosslink := links.is_crosslink(world.satellite_count)).any():
+            return links.rate_bps[is_crosslink]
+    rates_bps = get_links(world, 0.0, TYPICAL_LINK_WINDOW_S).rate_bps
+    return rates_bps if len(rates_bps) else get_links(world, 0.0, horizon_s).rate_bps
+
+
 class BatteryAllocation:
     """Keeps a relay reserve above each satellite's floor that only model traffic may spend.
 
@@ -79,9 +93,7 @@ class BatteryAllocation:
         self.mean_income_w = np.maximum(energy.get_net_income_wh(0.0, horizon_s), 0) * (
             HOUR_S / horizon_s
         )
-        rates_bps = get_links(world, 0.0, TYPICAL_LINK_WINDOW_S).rate_bps
-        if len(rates_bps) == 0:
-            rates_bps = get_links(world, 0.0, horizon_s).rate_bps
+        rates_bps = _list_typical_rates(world, horizon_s)
         self._set_hop_time(
             self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else 0.0
         )

@@ -15,7 +15,7 @@ from orbital_rebalancer.planning.scheduling.budget import (
 )
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.links import TIME_STEP_S
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.predictor import Predictor, scale_lost_accuracy
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.sampler import compute_expected_samples
@@ -29,6 +29,15 @@ MAX_SUSPECT_SHARE = 0.01
 
 FIXED_SAMPLES_SHARE = 0.5
 """With chosen participants and fixed samples_per_round, the deadline waits for this share."""
+
+MAX_DRAW_RATIO = 32
+"""With RoundDemand.needs_most_tiles, a tile is drawn at most this multiple of the median's rate."""
+
+LOST_ACCURACY_RATIO = 2.0
+"""A round that omits most tiles must be faster even if they cost this multiple of the prediction.
+
+Too few tiles stall the accuracy, and the model overfits them before an evaluation shows that.
+"""
 
 RETURN_DEADLINE_COUNT = 6
 """Deadlines at which the return path is tested. One between two counts as eligible."""
@@ -54,6 +63,8 @@ class RoundDemand(NamedTuple):
     """Whether only the leading satellite trains or, on the ground, only those with an uplink."""
     max_totals: FloatArray | float = math.inf
     """The samples that each satellite may draw under a binding training.energy_budget_wh."""
+    needs_most_tiles: bool = False
+    """Whether the samples must be spread over at least half of the eligible satellites' tiles."""
 
 
 MIN_PLANNED_FACTOR = 0.01
@@ -76,6 +87,8 @@ class Candidate(NamedTuple):
     predicted_rounds: float = math.inf
     blocked_share: float = 0.0
     """Share of RoundDemand.transfer_counts outside forest."""
+    omits_most_tiles: bool = False
+    """Whether RoundDemand.needs_most_tiles would remove over half of the samples."""
 
 
 class CandidateBuilder:
@@ -118,6 +131,7 @@ class CandidateBuilder:
             self._required_share, self._slack_share = 0.0 if is_free else FIXED_SAMPLES_SHARE, 0.0
         self._holds_class = snapshot.held_counts > 0
         self._held_counts = snapshot.held_counts.astype(np.float64)
+        self._tile_counts = snapshot.held_counts.sum(1)
 
     def _estimate_speeds(self) -> FloatArray:
         """Return each satellite's tiles_per_s, as the reports have measured it.
@@ -173,6 +187,11 @@ class CandidateBuilder:
         self._max_spare_count = max_count
         self.build_candidate.cache_clear()
 
+    def require_most_tiles(self, min_duration_s: float) -> None:
+        """Set RoundDemand.needs_most_tiles, for rounds of at least min_duration_s."""
+        self.demand = self.demand._replace(needs_most_tiles=True, min_duration_s=min_duration_s)
+        self.build_candidate.cache_clear()
+
     def has_participation(self, duration_s: float) -> bool:
         """Return whether a round of duration_s meets min_participation."""
         return self.build_candidate(duration_s).duration_s < math.inf
@@ -180,6 +199,12 @@ class CandidateBuilder:
     def compute_samples(self, totals: IntArray) -> FloatArray:
         """Return the expected samples per satellite and class."""
         return compute_expected_samples(self._held_counts, totals, self.training.get_sampler())
+
+    def predict_cautiously(self, candidate: Candidate) -> Candidate:
+        """Return candidate with the rounds that follow from LOST_ACCURACY_RATIO."""
+        predictor = scale_lost_accuracy(self._predictor, LOST_ACCURACY_RATIO)
+        rounds = predictor.predict_rounds(self.compute_samples(candidate.sample_totals))
+        return candidate._replace(predicted_rounds=rounds)
 
     def _build_candidate(self, duration_s: float) -> Candidate:
         """Give each satellite as many samples as its time, energy and tiles allow."""
@@ -203,13 +228,36 @@ class CandidateBuilder:
         is_missing = (eligible @ self._holds_class) > (trains @ self._holds_class)
         if trains.sum() < required_count or is_missing.any(where=self.demand.is_overdue):
             return candidate
+        spread_totals = self._spread_samples(candidate.sample_totals, eligible)
+        omits_most_tiles = bool(2 * spread_totals.sum() < candidate.sample_totals.sum())
+        omits_most_tiles &= self._required_share == 0  # Otherwise the user has fixed the round.
+        if self.demand.needs_most_tiles:
+            if not spread_totals.any():
+                return candidate
+            candidate, omits_most_tiles = candidate._replace(sample_totals=spread_totals), False
         duration_s -= forest.compute_slack(self.compute_training_times(candidate.sample_totals))
         rounds = self._predictor.predict_rounds(self.compute_samples(candidate.sample_totals))
         counts = self.demand.transfer_counts
         share = (counts * np.isinf(return_s)).sum() / max(np.sum(counts), 1)
         return candidate._replace(
-            duration_s=duration_s, predicted_rounds=rounds, blocked_share=share
+            duration_s=duration_s,
+            predicted_rounds=rounds,
+            blocked_share=share,
+            omits_most_tiles=omits_most_tiles,
         )
+
+    def _spread_samples(self, totals: IntArray, eligible: BoolArray) -> IntArray:
+        """Return totals, limited so that no tile is drawn far more often than the median one.
+
+        The result is zero if the trainers hold under half of the eligible satellites' tiles.
+        """
+        tile_counts = self._tile_counts * eligible
+        draw_rates = totals / np.maximum(tile_counts, 1)
+        order = draw_rates.argsort(kind="stable")
+        median_index = tile_counts[order].cumsum().searchsorted(tile_counts.sum() / 2, "right")
+        limits = np.ceil(MAX_DRAW_RATIO * draw_rates[order[median_index]] * tile_counts)
+        limits = np.where(limits > 0, np.maximum(limits, self._min_totals), 0)
+        return np.asarray(np.minimum(totals, limits), np.int64)
 
     def _compute_affordable_samples(self, forest: Forest) -> FloatArray:
         """Return the samples that the energy up to each report buys after the model traffic."""

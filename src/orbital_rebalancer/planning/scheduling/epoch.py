@@ -36,7 +36,7 @@ from orbital_rebalancer.planning.scheduling.participants import choose_participa
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
 from orbital_rebalancer.planning.scheduling.standbys import reserve_roles
-from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
+from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S, get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -89,6 +89,8 @@ class RoundDraft(NamedTuple):
     step_s: float = 0.0
     """Duration of the server's step on a leading satellite."""
     standbys: tuple[int, ...] = ()
+    omits_most_tiles: bool = False
+    """See Candidate."""
 
     def add_probes(self, world: World, snapshot: PlannerInput) -> "RoundDraft":
         """Return the draft with the hops and the energy that probe the suspects."""
@@ -146,16 +148,15 @@ def draft_round(
     While drained satellites charge, the others train alone if that is faster than waiting.
     """
     world, budget = model.world, model.budget
-    draft, is_wasteful = _search_round(model, snapshot, demand, previous_s, reservation)
-    if not (draft and is_wasteful):
+    draft, is_drained = _search_round(model, snapshot, demand, previous_s, reservation)
+    if draft is None or is_drained is None:
         return draft
-    is_drained = _find_drained(world, budget, snapshot, draft)
     held_counts = snapshot.held_counts * ~is_drained[:, None]
-    if not (is_drained.any() and np.array_equal(held_counts.any(0), snapshot.held_counts.any(0))):
+    if not np.array_equal(held_counts.any(0), snapshot.held_counts.any(0)):
         return None
     charged = msgspec.structs.replace(snapshot, held_counts=held_counts)
-    other, is_wasteful = _search_round(model, charged, demand, previous_s, reservation)
-    if not other or is_wasteful:
+    other, is_also_drained = _search_round(model, charged, demand, previous_s, reservation)
+    if other is None or is_also_drained is not None:
         return None
     used_wh = compute_work(demand.cost, draft.sample_totals) * budget.sample_wh
     used_wh += compute_radio_energy(world, draft.hops)
@@ -171,8 +172,11 @@ def _search_round(
     demand: RoundDemand,
     previous_s: float,
     reservation: TransferReservation,
-) -> tuple[RoundDraft | None, bool]:
-    """Return the best affordable round, and whether it wastes drained satellites' energy."""
+) -> tuple[RoundDraft | None, BoolArray | None]:
+    """Return the best affordable round, and the drained satellites if it wastes their energy.
+
+    They are drained after the reserves of a lease, which snapshot does not show.
+    """
     scenario, world, predictor, budget = model
     training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
     previous_s = min(previous_s, training.horizon_s)  # Later contacts are slow to generate.
@@ -234,7 +238,9 @@ def _search_round(
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.
-    return best, bool(best and is_auto and _wastes_energy(world, budget, snapshot, best))
+    if best and is_auto and _wastes_energy(world, budget, snapshot, best):
+        return best, _find_drained(world, budget, snapshot, best)
+    return best, None
 
 
 def _find_drained(
@@ -311,6 +317,20 @@ def draft_control_epoch(
     return draft._replace(paused_satellite_s=duration_s * paused_count)
 
 
+def omits_connected_satellites(
+    world: World, budget: BatteryAllocation, snapshot: PlannerInput, draft: RoundDraft
+) -> bool:
+    """Return whether a round under MIN_WAIT_S has at most half the members of an idle epoch.
+
+    Only the members of an epoch's forest get transfers, so such a round cannot serve a move.
+    """
+    member_count, round_s = len(draft.forest.members), draft.forest.deadline_s - snapshot.time_s
+    if not len(draft.training) or round_s >= MIN_WAIT_S or 2 * member_count > world.satellite_count:
+        return False
+    idle = draft_control_epoch(world, budget, snapshot, MIN_WAIT_S)
+    return 2 * member_count <= len(idle.forest.members)
+
+
 def _list_waits(
     training: TrainingSettings, world: World, snapshot: PlannerInput, previous_s: float
 ) -> list[float]:
@@ -351,5 +371,6 @@ def _build_draft(builder: CandidateBuilder, candidate: Candidate) -> RoundDraft:
         sample_totals=totals,
         eligible=candidate.eligible,
         predicted_rounds=candidate.predicted_rounds,
+        omits_most_tiles=candidate.omits_most_tiles,
         paused_satellite_s=float(np.maximum(usable_s - affordable_s, 0).sum()),
     )

@@ -57,6 +57,11 @@ def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate 
         if other is None or MAX_SPARE_DELAY_RATIO * other.duration_s > best.duration_s:
             break
         best = other
+    if best and best.omits_most_tiles and not builder.demand.min_duration_s:
+        # The cost has a further minimum where the slower or more distant satellites count.
+        builder.require_most_tiles(best.duration_s)
+        if other := _search_candidates(builder, 0.0):
+            return min(best, other, key=lambda item: compute_cost(builder.predict_cautiously(item)))
     return best
 
 

@@ -21,6 +21,9 @@ MIN_COHORT_COUNT = 40
 MIN_SMALL_COHORT_COUNT = 10
 """Standbys do not train, so they need that many peers, or half of the fleet and this many."""
 
+MAX_SPEED_SHARE = 1 / 8
+"""Nor is a satellite a standby if it has more than this share of its peers' tiles_per_s."""
+
 PARCEL_HOP_COUNT = 5
 MAX_PARCEL_WH = 0.2
 """A leading satellite does not know of recent parcels, and allows for that many model hops."""
@@ -70,7 +73,7 @@ def choose_standbys(
     can_afford: BoolArray,
     may_recruit: bool = True,
 ) -> tuple[int, ...]:
-    """Return the nearest satellites of can_afford[N] whose classes other peers hold too."""
+    """Return the nearest satellites of can_afford[N] whose classes and speed can be spared."""
     assert snapshot.leader is not None
     count, end_s = world.satellite_count, deadline_s + REPLICATION_S
     links = get_links(world, deadline_s, end_s, snapshot.failed_links)
@@ -82,6 +85,7 @@ def choose_standbys(
     if is_peer.sum() < min(MIN_COHORT_COUNT, max(count // 2, MIN_SMALL_COHORT_COUNT)):
         return ()
     is_redundant = (4 * snapshot.held_counts <= snapshot.held_counts[is_peer].sum(0)).all(1)
+    is_redundant &= world.tiles_per_s <= MAX_SPEED_SHARE * world.tiles_per_s[is_peer].sum()
     # A standby that only the leader links to the others would take over among a few satellites.
     is_indirect = (links.source != snapshot.leader) & (links.target != snapshot.leader)
     ends = links.source[is_indirect], links.target[is_indirect]

@@ -31,8 +31,7 @@ from orbital_rebalancer.records.schedule import PlannerInput
 
 MILESTONE_COUNT = 8
 USUAL_ESTIMATE_RATIO = 1.25
-MAX_ESTIMATE_RATIO = 3.0
-"""The cost model's usual and largest error. No candidate beats its time on ideal data by more."""
+"""The cost model's usual error. No move is rolled out that is further behind on ideal data."""
 MISS_RATIO = 2.0
 """It outweighs the margin of a change, so that a candidate that reaches the target always wins."""
 MAX_MOVE_WORK = 30_000
@@ -324,10 +323,11 @@ class Selection:
             )
 
     def _may_win(self, candidate: Candidate, limit_s: float) -> bool:
+        """A candidate without a move is always rolled out, since its estimate can be far off."""
         ideal_s = candidate.proposal.decision.ideal_s
-        if candidate.proposal.has_move:
-            return self._has_work_left() and ideal_s <= USUAL_ESTIMATE_RATIO * limit_s
-        return not MAX_ESTIMATE_RATIO * limit_s < ideal_s < math.inf
+        return not candidate.proposal.has_move or (
+            self._has_work_left() and ideal_s <= USUAL_ESTIMATE_RATIO * limit_s
+        )
 
     def _has_work_left(self) -> bool:
         """Return whether a further move may be rolled out. The first always is."""

@@ -1,7 +1,6 @@
-"""Open bugs that make a job without faults idle, or much later than it could be."""
+"""A job without faults does not idle, and more of a resource does not make it much later."""
 
 import pytest
-from support.known_issues import mark_known_issue
 from support.table_jobs import build_crosslink, build_pass, run_scenario
 
 pytestmark = pytest.mark.processes
@@ -17,14 +16,13 @@ MESH_JOB = {
 PLANE_JOB = {"constellation.planes": 1, "ground.uplink_rate_bps": 1e5}
 
 
-@mark_known_issue("the rounds stay too short for the first sample of a slow satellite")
 def test_fast_satellite_with_few_tiles_does_not_idle_the_job(tmp_path):
+    """If sat0 is as slow as the others, the job takes 54 s."""
     label_counts = [(f"sat{index}", *[400 if index else 25] * 10) for index in range(8)]
     tables = {"overrides": [("sat0", 500, 250 * 2.7e7)], "label_counts": label_counts}
-    assert run_scenario(tmp_path, MESH_JOB | {"training.horizon_s": 300}, **tables).reached_target
+    assert run_scenario(tmp_path, MESH_JOB | {"training.horizon_s": 81}, **tables).reached_target
 
 
-@mark_known_issue("the interval between solves grows past the length of a contact")
 def test_move_uses_the_first_contact_with_the_only_holder_of_a_class(tmp_path):
     contacts = [build_crosslink(index, (index + 1) % 6) for index in range(6)]
     contacts.append(build_pass(0, 0, rates_bps=[1e9]))
@@ -37,7 +35,6 @@ def test_move_uses_the_first_contact_with_the_only_holder_of_a_class(tmp_path):
     assert result.reached_target
 
 
-@mark_known_issue("the reserve for relaying prices a hop at the median contact, even a slow pass")
 def test_more_stations_do_not_delay_a_job(tmp_path):
     """With only the first of the eight default stations, the job takes 119 s."""
     settings = PLANE_JOB | {
@@ -52,7 +49,6 @@ def test_more_stations_do_not_delay_a_job(tmp_path):
     assert run_scenario(tmp_path, settings).reached_target
 
 
-@mark_known_issue("a standby does not train, even if it has the only fast processor")
 def test_fastest_satellite_trains_wherever_it_is_in_the_ring(tmp_path):
     """If sat2 is the fast one, the job takes 29 s."""
     settings = PLANE_JOB | {
@@ -70,7 +66,6 @@ def test_fastest_satellite_trains_wherever_it_is_in_the_ring(tmp_path):
     assert run_scenario(tmp_path, settings, overrides=[("sat1", 20)]).reached_target
 
 
-@mark_known_issue("the cost model selects the leader without the roll-out of the other one")
 def test_planner_selects_the_faster_leader(tmp_path):
     settings = PLANE_JOB | {
         "constellation.satellites_per_plane": 6,
