@@ -20,12 +20,16 @@ standbys stepped the same momentum. The trial rounds looked for such state only 
 | Compare the module's globals before and after a call | It would refuse caches and scratch arrays. |
 | The second fix, and a round in a new process after the same and after other samples | Chosen. A value from the first call never changes within one process, so only a new one shows it. |
 
+The independent test of the clients then passed two more through it. A PyTorch scheduler in an attribute gave 0.455 on processes and 0.391 in-process, because only numbers, arrays and containers
+were compared. The comparison now enters other objects, tensors and random generators, but not loggers, files or this package's objects. And a server's first loss in a module escaped under
+`training.whitening`, because the new processes ran only a job's first round, which then takes no step. They now run its second and third.
+
 ## Fix
 The trial rounds apply the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
 
 ## Cost
 A user's algorithm takes five more trial steps of the server, up to four more trial sums, and four more calls of its constructors. A counter that only serves logging is now refused too, as is an attribute with uninitialized memory.
-A run that has already started is not tested again. The four new processes take two rounds of ten samples each. A global variable that first matters after the trial rounds is not detected.
+A run that has already started is not tested again. The five new processes take two rounds of ten samples each. A global variable that first matters after the trial rounds is not detected.
 
 ## Test
 `test_state_in_an_attribute_or_a_module_is_refused` in `tests/training/algorithms/test_user_algorithms.py`. `test_state_outside_the_task_is_refused` in

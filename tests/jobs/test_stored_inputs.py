@@ -64,8 +64,10 @@ assert np.loadtxt(ROOT / "assets/a.txt") == 3
 assert safetensors.numpy.load_file(ROOT / "assets/b.safetensors")["value"] == 4
 stored_path = orbital_rebalancer.get_input_path(ROOT / "assets/a.txt")
 assert stored_path.name == "a.txt" and os.read(os.open(stored_path, os.O_RDONLY), 9) == b"3"
-if os.environ.get("OPENS_DESCRIPTOR"):
+if os.environ.get("READER") == "descriptor":
     os.open(ROOT / "settings.json", os.O_RDONLY)
+if os.environ.get("READER") == "memmap":
+    np.memmap(ROOT / "settings.json")
 {ALGORITHM.replace("0.05", 'json.loads((ROOT / "settings.json").read_text())')}
 """
 TEXT_FILES = {
@@ -166,8 +168,9 @@ def test_resume_names_each_edited_original_and_parses_none(project, expected):
         assert f"\n  {path} (" in stderr
 
 
-def test_edited_file_that_cannot_be_redirected_stops_the_run(project, monkeypatch):
-    monkeypatch.setenv("OPENS_DESCRIPTOR", "1")
+@pytest.mark.parametrize("reader", ["descriptor", "memmap"])
+def test_edited_file_that_cannot_be_redirected_stops_the_run(project, monkeypatch, reader):
+    monkeypatch.setenv("READER", reader)
     (project / "settings.json").write_text("0.5")
     process = run_command("resume", project / "run", "--set=training.horizon_s=9", exit_status=2)
     assert f"{project}/settings.json has changed since the first start" in process.stderr

@@ -1,6 +1,7 @@
 """How the costs of a run are divided among its faults."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -47,6 +48,7 @@ def list_effects(epochs, faults, later_counts=(0, 0), uncommitted_epochs=(), pol
             for index, (kind, targets, *times_s) in enumerate(faults)
         ],
         node_names="ab",
+        world=SimpleNamespace(idle_w=0, compute_w=360, transmit_w=0, receive_w=0, reserve_wh=5),
         tiles=TileFlows(*np.zeros((6, 2)))._replace(
             lost_tile_count=lost_counts, restored_tile_count=lost_counts
         ),
@@ -127,3 +129,19 @@ def test_costs_that_no_scheduled_fault_explains_have_their_own_row():
 
 def test_a_poll_after_the_target_is_no_fault():
     assert list_effects([build_epoch(10)], [], poll_s=30) == []
+
+
+@pytest.mark.parametrize(
+    ("kind", "level_wh", "expected"),
+    [("low_income", 9, [0, 2]), ("low_income", 5.5, [1, 1]), ("slow_processor", 9, [1, 1])],
+)
+def test_fault_that_stops_nobody_takes_no_cost_of_a_crash(kind, level_wh, expected):
+    """The crash of satellite 0 is over, but it is still silent. Satellite 1 misses a round too."""
+    fields = {"min_levels_wh": np.full(2, level_wh)}
+    epochs = [
+        build_epoch(10, start_s=0, silent=(1, 0), recovery_s=2, **fields),
+        build_epoch(20, start_s=10, missed=(1, 1), **fields),
+    ]
+    effects = list_effects(epochs, [(kind, (0, 1), 0, 100), ("crash", (0,), 5, 1)])
+    assert [effect.missed_update_count for effect in effects] == expected
+    assert [effect.added_s for effect in effects] == [0, 2]

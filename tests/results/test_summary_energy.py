@@ -7,6 +7,7 @@ from itertools import combinations
 import pytest
 from support.commands import run_json_command
 from support.launchers import SCENARIO, build_options
+from support.table_jobs import RING_JOB, run_scenario
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.records.history import Debited, LoadDebited
@@ -116,3 +117,26 @@ def test_surplus_rounds_without_planned_energy_count_in_the_summary(tmp_path):
     summary = run_json_command("run", "scenario.toml", "--output=run", "--check", cwd=tmp_path)
     assert summary["surplus_round_count"] > 0
     assert summary["verdict"] == "passed"
+
+
+def test_energy_of_fedbuff_omits_the_training_after_the_target(tmp_path):
+    (tmp_path / "overrides.csv").write_text("satellite,tiles_per_s\nsat1,0.1\n")
+    settings = RING_JOB | {
+        "constellation.overrides": "overrides.csv",
+        "training.algorithm": "fedbuff",
+        "training.aggregator": "ground",
+        "training.same_pass_return": True,
+        "training.target_accuracy": 0.3,
+    }
+    result = run_scenario(tmp_path, settings)
+    loads, summary = read_loads(RunDirectory(result.directory), Debited), result.summary
+    total_wh = loads["power_w"] @ (loads["end_s"] - loads["start_s"]) / 3600
+    durations_s = (loads["end_s"].clip(max=summary["mission_time_s"]) - loads["start_s"]).clip(0)
+    expected_wh = loads["power_w"] @ durations_s / 3600
+    assert expected_wh < 0.5 * total_wh
+    assert summary["energy_wh"] == pytest.approx(expected_wh)
+    assert summary["round_energy_wh"] == pytest.approx(expected_wh)
+    assert summary["energy_after_target_wh"] == pytest.approx(total_wh - expected_wh)
+    assert orbital.check(result).verdict == "passed"
+    (result.directory / "summary.json").write_text(json.dumps(summary | {"energy_wh": total_wh}))
+    assert orbital.check(result.directory).verdict == "violated"

@@ -76,8 +76,10 @@ from orbital_rebalancer.datasets.splits import (
     hash_as_8_bit,
     hash_both_forms,
     hash_images,
+    hash_other_alpha_form,
     hash_selected_bands,
     hash_sources,
+    is_grayscale,
     keep_manifest_split,
     may_have_8_bit_levels,
     number_runs,
@@ -95,7 +97,7 @@ from orbital_rebalancer.records.captures import CaptureSchedule
 from orbital_rebalancer.scenario.imports import is_source_function
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 22
+FORMAT_VERSION = 23
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _BYTES_PER_IMAGE = 2000  # of Python objects, while building
@@ -442,8 +444,8 @@ class _Source(NamedTuple):
     recorded_ids: Sequence[list[int]] = ()
     """The ids that a model file records in place of image_ids, and then those of other files.
 
-    A grayscale image has another id beside RGB images. In format 8, so had an 8-bit image that
-    has another sample type here.
+    A grayscale image has another id beside RGB images, and one with alpha beside one without. In
+    format 8, so had an 8-bit image that has another sample type here.
     """
     band_hashes: list[int] | None = None
     """The result of hash_selected_bands, if data.bands is set and images have another size."""
@@ -498,9 +500,12 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
             (hashes, image_ids), (_, other_ids) = hash_sources(readers, default_bands, seeds)
             id_lists = [image_ids, other_ids]
         ids_as_8_bit: list[list[int]] = []
+        alpha_ids: list[list[int]] = []
         if not is_format_8_reading():
             if any(may_have_8_bit_levels(image.pixels) for image in images):
                 ids_as_8_bit = [ids for (ids,) in hash_as_8_bit(readers, default_bands)]
+            if any(image.has_alpha for image in images):
+                alpha_ids = [hash_other_alpha_form(readers, default_bands)]
             if data.bands and data.tile_size != SPLIT_TILE_SIZE:
                 band_hashes = hash_selected_bands(readers, data.bands)
     notices += _describe_images(images)
@@ -522,7 +527,7 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         hashes = hash_images(stacked, data.split_seed)
     if not id_lists:
         id_lists = [hash_images(stacked, IMAGE_ID_SEED)]
-        if any(image.pixels.shape[2] == 1 for image in images):
+        if any(is_grayscale(image.pixels) for image in images):
             id_lists += hash_both_forms((image.pixels for image in images), [IMAGE_ID_SEED])[1]
     values = [
         ImageValues(image.name, image.pixels, image.is_integral, label, image.quantization_steps)
@@ -539,7 +544,7 @@ def _read_source(data: DataSettings, manifest: ImageManifest | None) -> _Source:
         images[0].scaling,
         band_count,
         describe_mixed_units(values) or describe_class_units(values),
-        [*ids_as_8_bit, *id_lists],
+        [*ids_as_8_bit, *id_lists, *alpha_ids],
         band_hashes,
     )
 

@@ -69,6 +69,7 @@ class LoadedImage(NamedTuple):
     is_integral: bool
     """Whether every sample that held data was a whole number."""
     quantization_steps: tuple[float, ...] = ()
+    has_alpha: bool = False
 
 
 def get_image_size(tile_size: int) -> int:
@@ -165,6 +166,7 @@ def load_images(
             count_source_bands(image, bands),
             _is_integral(pixels, is_missing),
             measure_quantization_steps(pixels, is_missing),
+            image.has_alpha,
         )
 
     # The workers' results pass through memory, so each set of workers gets a bounded group.

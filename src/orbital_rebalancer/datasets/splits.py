@@ -123,11 +123,20 @@ def _load_default_pixels(
             yield pixels
 
 
+def is_grayscale(pixels: Pixels) -> bool:
+    """Whether pixels has one band, or three equal ones."""
+    if pixels.shape[2] != 3:
+        return bool(pixels.shape[2] == 1)
+    first = pixels[0, 0].tolist()  # It rules out most colored images.
+    return len(set(first)) == 1 and bool((pixels == pixels[:, :, :1]).all())
+
+
 def hash_both_forms(images: Iterable[Pixels], seeds: Sequence[int]) -> SourceHashes:
     """A grayscale image is hashed with one band, and with the three that it has beside RGB."""
     rows, has_rgb = [], False
     for pixels in images:
-        forms = pixels, pixels.repeat(3 if pixels.shape[2] == 1 else 1, axis=2)
+        gray = pixels[:, :, :1]
+        forms = (gray, gray.repeat(3, axis=2)) if is_grayscale(pixels) else (pixels, pixels)
         rows.append([[xxh3_64_intdigest(form.tobytes(), seed) for seed in seeds] for form in forms])
         has_rgb |= pixels.shape[2] == 3
     by_form = np.array(rows, np.uint64).reshape(-1, 2, len(seeds)).transpose(1, 2, 0).tolist()
@@ -139,6 +148,11 @@ def hash_sources(
 ) -> SourceHashes:
     """Return the hashes that the images have with the default tile size and bands."""
     return hash_both_forms(_load_default_pixels(readers, bands), seeds)
+
+
+def hash_other_alpha_form(readers: Sequence[ImageReader], bands: Sequence[int] | None) -> list[int]:
+    """Return the ids that the images have if one more image reverses the result of choose_bands."""
+    return hash_sources(readers, () if bands is None else None, [IMAGE_ID_SEED]).own[0]
 
 
 def hash_selected_bands(readers: Sequence[ImageReader], bands: Sequence[int]) -> list[int]:

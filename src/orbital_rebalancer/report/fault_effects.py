@@ -12,10 +12,16 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.records.facts import ScheduledFault
-from orbital_rebalancer.report.run_data import RunData, get_active_duration
-from orbital_rebalancer.scenario.faults import FACTOR_COLUMN, FAULT_COLUMNS, RATE_FAULT_KINDS
+from orbital_rebalancer.report.run_data import EpochData, RunData, get_active_duration
+from orbital_rebalancer.scenario.faults import (
+    DEGRADING_FAULT_KINDS,
+    FACTOR_COLUMN,
+    FAULT_COLUMNS,
+    RATE_FAULT_KINDS,
+)
 
 UNATTRIBUTED_KIND = "unattributed"
+REJOIN_PERIOD_COUNT = 3
 
 
 class FaultEffect(NamedTuple):
@@ -77,6 +83,8 @@ class _FaultCoverage:
         self._run, self._times_s = run, run.times_s
         self.starts_s = np.array([fault.time_s for fault in run.faults])
         self.is_disk = np.array([fault.kind.endswith("_disk") for fault in run.faults], bool)
+        self.is_stopping = ~np.isin([fault.kind for fault in run.faults], DEGRADING_FAULT_KINDS)
+        """A fault whose targets keep running may have no effect, so it is the less likely cause."""
         self.is_target = np.zeros((len(run.faults), run.satellite_count + 1), bool)
         """As [fault, satellite]. The last column is the coordinator."""
         self.is_active, self.is_affecting = np.zeros(
@@ -121,13 +129,16 @@ class _FaultCoverage:
         """Yield the possible causes of a recovery or a fork in period, the most specific first."""
         recent = slice(max(period - 1, 0), period + 1)
         leaders = [-1 if row.leader is None else row.leader for row in self._run.epochs[recent]]
-        yield np.any(self.is_active[:, recent], axis=1) & self.is_target[:, leaders].any(axis=1)
-        yield self.is_active[:, period]
-        yield self.is_affecting[:, period]
+        is_on_leader = self.is_target[:, leaders].any(axis=1)
         # A standby learns of a commit from the next plan. A fault of the leader just after an
         # epoch's deadline therefore still costs that epoch.
         is_imminent = self.is_active[:, period + 1 : period + 2].any(axis=1)
-        yield np.asarray(is_imminent & self.is_target[:, leaders].any(axis=1))
+        is_recent = np.any(self.is_active[:, recent], axis=1)
+        masks = is_recent & is_on_leader, self.is_active[:, period], self.is_affecting[:, period]
+        stopping_masks = *masks[:2], is_recent & masks[2], is_imminent & is_on_leader
+        yield from (mask & self.is_stopping for mask in stopping_masks)
+        yield from masks
+        yield np.asarray(is_imminent & is_on_leader)
 
 
 def list_fault_effects(run: RunData) -> list[FaultEffect]:
@@ -163,6 +174,7 @@ def build_schedule(
 
 
 def _add_epoch_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:
+    is_income = np.array([fault.kind == "low_income" for fault in run.faults], bool)
     for period, epoch in enumerate(run.epochs):
         table.add_costs(
             *coverage.list_disruptions(period),
@@ -172,12 +184,31 @@ def _add_epoch_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) 
         )
         is_active, is_affecting = coverage.is_active[:, period], coverage.is_affecting[:, period]
         is_direct = coverage.is_target[:, :-1][:, epoch.is_missed] & is_affecting[:, None]
+        if is_income.any():
+            is_direct[is_income] &= _find_drained_satellites(run, epoch)[epoch.is_missed]
         # A fault that has ended is no cause while another one keeps the satellite from training.
         is_emptying = coverage.is_disk[:, None] & epoch.was_emptied[epoch.is_missed]
         is_current = is_direct & (is_active[:, None] | is_emptying)
         is_cause = np.where(is_current.any(axis=0), is_current, is_direct)
+        # A satellite misses a few more rounds after its restart, until the leader hears it.
+        recent = slice(max(period - REJOIN_PERIOD_COUNT, 0), period)
+        is_recent = np.any(coverage.is_active[:, recent], axis=1, keepdims=True)
+        for is_possible in is_direct & is_recent, is_current:  # The last takes precedence.
+            is_likely = is_possible & coverage.is_stopping[:, None]
+            is_cause = np.where(is_likely.any(axis=0), is_likely, is_cause)
         for mask, count in zip(*np.unique(is_cause.T, axis=0, return_counts=True), strict=True):
-            table.add_costs(mask, is_active, is_affecting, missed_update_count=count)
+            stopping_masks = (item & coverage.is_stopping for item in (is_active, is_affecting))
+            table.add_costs(
+                mask, *stopping_masks, is_active, is_affecting, missed_update_count=count
+            )
+
+
+def _find_drained_satellites(run: RunData, epoch: EpochData) -> BoolArray:
+    """Return which satellites were too close to their reserve to afford an epoch at full load."""
+    world = run.world
+    power_w = world.idle_w + world.compute_w + world.transmit_w + world.receive_w
+    load_wh = power_w * (epoch.end_s - epoch.start_s) / 3600
+    return np.asarray(epoch.min_levels_wh - world.reserve_wh <= load_wh)
 
 
 def _add_fork_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -> None:

@@ -1,13 +1,24 @@
 """The parts of an epoch's energy, and the updates that its round lacks."""
 
+from enum import IntEnum
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
+from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.results.log_reader import LoggedEpoch
+
+
+class PrepaidUse(IntEnum):
+    """The actions that are charged to the epoch in which they begin, and can end later."""
+
+    RESTORATION = 0
+    MOVE = 1
+    TRAINING = 2  # with FedBuff
 
 
 def _compute_hop_powers(
@@ -67,7 +78,7 @@ def compute_move_energy(world: WorldRecord, epoch: LoggedEpoch) -> float:
 
 
 def build_prepaid_loads(world: WorldRecord, epoch: LoggedEpoch) -> FloatArray:
-    """Return (start_s, end_s, power_w, is_move) of the charged tile hops that outlast epoch."""
+    """Return (start_s, end_s, power_w, use) of the charged actions that outlast epoch."""
     schedule, satellite_count = epoch.plans[0].schedule, len(world.transmit_w)
     hops = schedule.select_tile_hops()
     hops = hops[(hops["end_s"] > schedule.deadline_s) & (hops["contact"] != LOOPBACK_CONTACT)]
@@ -78,14 +89,25 @@ def build_prepaid_loads(world: WorldRecord, epoch: LoggedEpoch) -> FloatArray:
         hops, world.transmit_w * is_charged, world.receive_w * is_charged
     )
     is_move = schedule.transfers["source"][hops["transfer"]] < satellite_count
-    return np.column_stack((hops["start_s"], hops["end_s"], powers_w, is_move))
+    uses = np.where(is_move, PrepaidUse.MOVE, PrepaidUse.RESTORATION)
+    rows = schedule.training[schedule.training["end_s"] > schedule.deadline_s]
+    relays = [item[1] for item in refusals if item[0] == 0 and item[2] == Admission.RELAY_ONLY]
+    rows = rows[~np.isin(rows["satellite"], relays)]
+    training_w = world.compute_w[rows["satellite"]]
+    training_uses = np.full(len(rows), PrepaidUse.TRAINING)
+    return np.vstack(
+        (
+            np.column_stack((hops["start_s"], hops["end_s"], powers_w, uses)),
+            np.column_stack((rows["start_s"], rows["end_s"], training_w, training_uses)),
+        )
+    )
 
 
-def sum_prepaid_energy(loads: FloatArray, time_s: float) -> tuple[float, float]:
-    """Return the watt-hours that build_prepaid_loads rows draw after time_s: all, and of moves."""
-    starts_s, ends_s, powers_w, is_move = loads.T
+def sum_prepaid_energy(loads: FloatArray, time_s: float) -> list[float]:
+    """Return the watt-hours that build_prepaid_loads rows draw after time_s, by PrepaidUse."""
+    starts_s, ends_s, powers_w, uses = loads.T
     energies_wh = powers_w * (ends_s - starts_s.clip(min=time_s)).clip(min=0.0) / 3600
-    return float(energies_wh.sum()), float(energies_wh @ is_move)
+    return [float(energies_wh @ (uses == use)) for use in PrepaidUse]
 
 
 def find_emptied_satellites(state: CommittedState) -> BoolArray:

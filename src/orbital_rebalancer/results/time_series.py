@@ -62,16 +62,30 @@ class LinkSeries:
 
     def __init__(self, directory: RunDirectory) -> None:
         self.parcel_hops = self._remaining_hops = read_parcel_hops(directory)
+        self._running_hops = self.parcel_hops[:0]
+        """The counted hops that end after the last epoch so far."""
 
     def compute_columns(self, epoch: LoggedEpoch) -> LinkColumns:
         """A parcel counts for the first epoch that ends after it has started."""
         planned_hops = (plan.schedule.hops for plan in epoch.plans)
         hops = np.concatenate([self._take_parcel_hops(epoch.commit.time_s), *planned_hops])
+        running_hops = np.concatenate([self._running_hops, hops])
+        self._running_hops = running_hops[running_hops["end_s"] > epoch.commit.time_s]
         return sum_link_columns([_build_hop_columns(hops), *_list_delivery_columns(epoch)])
 
     def compute_last_columns(self, end_s: float) -> LinkColumns:
-        """Return the parcels that start between the last epoch and end_s."""
-        return _build_hop_columns(self._take_parcel_hops(end_s))
+        """Return what the epochs' columns need, to sum to the traffic up to end_s.
+
+        That is the parcels that start after the last epoch, less the part of any hop after end_s.
+        """
+        parcel_hops = self._take_parcel_hops(end_s)
+        hops = np.concatenate([self._running_hops, parcel_hops])
+        hops = hops[hops["end_s"] > np.maximum(hops["start_s"], end_s)]
+        hops = hops[hops["contact"] != LOOPBACK_CONTACT]
+        shares = ((hops["end_s"] - end_s) / (hops["end_s"] - hops["start_s"])).clip(max=1.0)
+        later = _build_hop_columns(hops)
+        later = LinkColumns._make([*later[:3], *(-shares * column for column in later[3:])])
+        return sum_link_columns([_build_hop_columns(parcel_hops), later])
 
     def _take_parcel_hops(self, end_s: float) -> RecordArray:
         count = self._remaining_hops["start_s"].searchsorted(end_s)

@@ -4,8 +4,14 @@ A process has one client and one server object. Which satellites, standbys and t
 depends on the engine, the model workers and the restarts, so such state would change the result.
 """
 
+import io
+import logging
+import pickle
+import random
+import sys
 from collections import deque
 from collections.abc import Callable, Mapping
+from types import ModuleType
 from typing import TypeVar
 
 import numpy as np
@@ -23,18 +29,42 @@ MAX_DEPTH = 8
 """Of the containers that _freeze_value compares. One may contain itself."""
 
 
-def _freeze_value(value: object, depth: int = 0) -> object:
-    """Return a comparable copy of the numbers and arrays in value. Other objects are omitted."""
-    if isinstance(value, PackedUpdate):
-        return compute_checksum(value)
-    if isinstance(value, int | float | np.number | np.ndarray):
-        array = np.asarray(value)
-        return repr(value) if array.dtype.hasobject else array.tobytes()
-    if depth < MAX_DEPTH and isinstance(value, Mapping):
-        return {key: _freeze_value(item, depth + 1) for key, item in value.items()}
-    if depth < MAX_DEPTH and isinstance(value, list | tuple | deque):
-        return [_freeze_value(item, depth + 1) for item in value]
-    return None
+def _freeze_value(value: object) -> object:
+    """Return a comparable copy of the numbers, arrays, tensors and generators within value."""
+    torch, visited_ids = sys.modules.get("torch"), set[int]()
+
+    def freeze_item(item: object, depth: int) -> object:
+        if isinstance(item, PackedUpdate):
+            return compute_checksum(item)
+        if torch and isinstance(item, torch.Tensor):
+            item = item.detach().to_dense().to(torch.complex128).numpy()
+        if isinstance(item, int | float | np.number | np.ndarray):
+            array = np.asarray(item)
+            return repr(item) if array.dtype.hasobject else array.tobytes()
+        if isinstance(item, np.random.Generator | np.random.RandomState | random.Random):
+            return pickle.dumps(item)
+        if depth == MAX_DEPTH:
+            return None
+        if isinstance(item, Mapping):
+            return {key: freeze_item(child, depth + 1) for key, child in list(item.items())}
+        if isinstance(item, list | tuple | deque):
+            return [freeze_item(child, depth + 1) for child in item]
+        if _is_helper_object(item) and id(item) not in visited_ids:
+            visited_ids.add(id(item))
+            return freeze_item(vars(item), depth)
+        return None
+
+    return freeze_item(value, 0)
+
+
+def _is_helper_object(value: object) -> bool:
+    """Whether value, such as a scheduler, has attributes that can hold a user's state.
+
+    A logger's streams, and this package's scratch arrays, change without any effect on a result.
+    """
+    is_own = type(value).__module__.partition(".")[0] == __name__.partition(".")[0]
+    is_excluded = is_own or isinstance(value, type | ModuleType | logging.Logger | io.IOBase)
+    return hasattr(value, "__dict__") and not is_excluded
 
 
 def _get_user_object(owner: Owner) -> Owner:

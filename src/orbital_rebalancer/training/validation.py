@@ -128,30 +128,36 @@ def _run_stages(
 def _require_stateless_modules(
     scenario: Scenario, trainer: Trainer, tiles: ByteArray, labels: IntArray
 ) -> None:
-    """Raise InputError if a round's result depends on the samples of the process's first round.
+    """Raise InputError if a round's result depends on which round its process began with.
 
     A value that a module keeps from its first call never changes within one process. So each of
-    two samples follows itself in one new process, and the other sample in another.
+    two rounds follows itself in one new process, and the other round in another. Neither is the
+    job's first round, which may only measure, and clips its update to a fixed range.
     """
     layout, timeout_s = trainer.model.layout, scenario.cluster.stall_timeout_s
     recipe = list_recipes(scenario, layout)[0]
-    samples = np.random.default_rng(0).integers(len(labels), size=(2, sum(SAMPLE_COUNTS)))
+    name, shape = f"a trial round of {recipe.algorithm!r}", (3, sum(SAMPLE_COUNTS))
+    samples = np.random.default_rng(0).integers(len(labels), size=shape)
 
-    def run_rounds(*round_samples: IntArray) -> tuple[object, object]:
-        result: tuple[object, object] = None, None
-        with _explain_failure(scenario.training.model, f"a trial round of {recipe.algorithm!r}"):
-            for indices in round_samples:
-                state = initialize_state(trainer.initialize(scenario.seed))
-                with limit_call(f"a trial round of {recipe.algorithm!r}", timeout_s):
-                    total = _compute_update_sum(
-                        trainer, state, recipe, tiles[indices], labels[indices]
-                    )
-                    result = total, apply_update(layout, state, recipe, total).state
-        return result
+    def run_round(state: ServerState, indices: IntArray) -> tuple[object, ServerState]:
+        with _explain_failure(scenario.training.model, name), limit_call(name, timeout_s):
+            total = _compute_update_sum(trainer, state, recipe, tiles[indices], labels[indices])
+            return total, apply_update(layout, state, recipe, total).state
+        return None, state  # The round has diverged.
 
-    for last in samples:
+    def list_later_rounds() -> list[tuple[ServerState, IntArray]]:
+        states = [initialize_state(trainer.initialize(scenario.seed))]
+        for indices in samples[:-1]:
+            states.append(run_round(states[-1], indices)[1])
+        return list(zip(states, samples, strict=True))[1:]
+
+    def run_rounds(*rounds: tuple[ServerState, IntArray]) -> tuple[object, object]:
+        return [run_round(*item) for item in rounds][-1]
+
+    later_rounds = call_in_worker(list_later_rounds, timeout_s)
+    for last in later_rounds:
         first_result, second_result = (
-            call_in_worker(partial(run_rounds, first, last), timeout_s) for first in samples
+            call_in_worker(partial(run_rounds, first, last), timeout_s) for first in later_rounds
         )
         if not have_equal_values(first_result, second_result):
             components = get_components(layout, recipe)

@@ -1,5 +1,6 @@
 """What a user's algorithm writes reaches the model, the server and the next round unchanged."""
 
+import logging
 import sys
 from types import SimpleNamespace
 
@@ -365,15 +366,30 @@ class ModuleScaleServer(Server):
         return 0.1 * task.change / MODULE_STATE.setdefault("scale", np.abs(task.change).max())
 
 
+class ModuleLossServer(Server):
+    def compute_step(self, task):
+        return task.change * task.loss / MODULE_STATE.setdefault("loss", task.loss)
+
+
+class SchedulerServer(Server):
+    """Its helper object's counter has no effect in the trial rounds."""
+
+    def compute_step(self, task):
+        scheduler = vars(self).setdefault("scheduler", SimpleNamespace(step_count=0))
+        scheduler.step_count += 1
+        return task.change / (1 + scheduler.step_count // 100)
+
+
 class CachingClient(Client):
     def train(self, task):
+        self.helper = SimpleNamespace(logger=logging.getLogger(__name__), owner=self)
         mask = vars(self).setdefault("mask", np.arange(self.layout.size) % 2)
         self.scratch = MODULE_STATE["scratch"] = super().train(task) * mask
         return self.scratch.astype(np.float32)
 
 
-def validate_algorithm():
-    scenario, fleet = load_scenario(None, {"training.algorithm": NAME}), Fleet()
+def validate_algorithm(**settings):
+    scenario, fleet = load_scenario(None, {"training.algorithm": NAME} | settings), Fleet()
     validate_training(
         scenario, build_trainer(scenario, SPEC), SPEC, fleet.tiles[0], fleet.labels[0]
     )
@@ -388,6 +404,7 @@ def validate_algorithm():
         (RunningMaximumClient, Server, "RunningMaximumClient.train with equal tasks returned"),
         (Client, FirstScaleServer, "FirstScaleServer.compute_step with equal tasks returned"),
         (Client, LateDecayServer, "changed self.step_count"),
+        (Client, SchedulerServer, "changed self.scheduler"),
         (FirstPeakClient, Server, "FirstPeakClient.train with equal tasks returned"),
         (ModuleMaximumClient, Server, "ModuleMaximumClient.train with equal tasks returned"),
         (Client, ModuleScaleServer, "ModuleScaleServer.compute_step with equal tasks returned"),
@@ -399,3 +416,10 @@ def test_state_in_an_attribute_or_a_module_is_refused(register_algorithm, client
     register_algorithm(client, server)
     with pytest.raises(InputError, match=expected):
         validate_algorithm()
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+def test_state_in_a_module_is_refused_if_the_first_round_only_measures(register_algorithm):
+    register_algorithm(Client, ModuleLossServer)
+    with pytest.raises(InputError, match=r"ModuleLossServer\.compute_step with equal tasks"):
+        validate_algorithm(**{"training.whitening": True})

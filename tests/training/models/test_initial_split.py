@@ -331,3 +331,28 @@ def test_grayscale_training_images_are_recognized_with_and_without_an_rgb_image(
     settings = {"training.initial_model": path, "data.split_seed": 1}
     with pytest.raises(InputError, match="was trained on images that this run holds out"):
         load_source("second", not has_rgb_first, second_bands, settings)
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("mode", ["L", "RGBA"])
+def test_training_images_are_recognized_with_another_band_count(tmp_path, mode, is_reversed):
+    """Grayscale images are saved as RGB. Images with a fourth band gain one without it."""
+    pixels = np.random.default_rng(0).integers(0, 256, (101, 32, 32, 4), np.uint8)
+    images = [Image.fromarray(item).convert(mode) for item in pixels]
+    first_rgb_index = 0 if mode == "L" else 100
+    changed = images[:first_rgb_index] + [item.convert("RGB") for item in images[first_rgb_index:]]
+    sources, path = [images[:100], changed][:: -1 if is_reversed else 1], tmp_path / "model"
+
+    def load_source(source_index, settings):
+        for index, image in enumerate(sources[source_index]):
+            (directory := tmp_path / f"{source_index}/{index % 2}").mkdir(
+                parents=True, exist_ok=True
+            )
+            image.save(directory / f"{index}.png")
+        settings |= {"data.source": tmp_path / str(source_index), "data.skew": "iid"}
+        return load_inputs(load_scenario(None, settings | {"data.bands": [0]}))
+
+    first = load_source(0, {})
+    path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
+    with pytest.raises(InputError, match="was trained on images that this run holds out"):
+        load_source(1, {"training.initial_model": path})

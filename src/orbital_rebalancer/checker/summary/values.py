@@ -34,7 +34,7 @@ from orbital_rebalancer.checker.tiles.captures import count_captures
 from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.fault_set import FIRST_FACT_FORMAT_VERSION
-from orbital_rebalancer.records.log import Commit, Finish, Succession
+from orbital_rebalancer.records.log import Admission, Commit, Finish, Succession
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.scheduled_transfers import RouteLengths
@@ -279,6 +279,20 @@ def _sum_later_hop_energy(
     return energy_wh
 
 
+def _sum_later_training_energy(
+    log: LogReplay, world: WorldRecord, commits: list[Commit], time_s: float
+) -> float:
+    """Return the same for the trainings that outlast their epochs, as those of FedBuff do."""
+    energy_j = 0.0
+    for commit in commits:
+        schedule = log.plans[commit.epoch, 0].plan.schedule
+        for row in schedule.training[schedule.training["end_s"] > max(time_s, schedule.deadline_s)]:
+            if (0, row["satellite"], Admission.RELAY_ONLY) not in commit.refusals:
+                duration_s = row["end_s"] - max(row["start_s"], time_s)
+                energy_j += world.compute_w[row["satellite"]] * duration_s
+    return float(energy_j) / 3600
+
+
 def _find_missing_debits(log: LogReplay, history: History, commits: list[Commit]) -> BoolArray:
     """Return which satellites reported in one of commits without a Debited event for its epoch."""
     debits = history.debits.select_rows(ALL_KEYS)
@@ -396,6 +410,10 @@ class _SummaryCheck:
         if self._has_prepaid_hops:
             later_wh = _sum_later_hop_energy(log, world, self._commits, time_s)
             energies_wh = {key: max(value - later_wh, 0.0) for key, value in energies_wh.items()}
+        if not counts_whole:
+            training_wh = _sum_later_training_energy(log, world, self._commits, time_s)
+            energies_wh["energy_wh"] -= training_wh
+            later_wh += training_wh
         for key, value in energies_wh.items():
             actual = self._summary.get(key)
             if isinstance(actual, float) and is_lower_bound:

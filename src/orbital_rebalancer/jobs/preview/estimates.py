@@ -86,6 +86,7 @@ DISK_BLOCK_BYTES = 4096
 WRITE_AHEAD_LOG_BYTES = 8 * 2**20
 """SQLite's, which is deleted when the run ends."""
 BASE_DISK_BYTES = 2 * 2**20 + WRITE_AHEAD_LOG_BYTES
+WIPE_FAULT_KINDS = ("wipe_disk", "wipe_live_disk")
 STORED_STATE_COUNT = 3
 """Optimizer states on disk while a round commits."""
 ALGORITHMS_WITHOUT_FACTORS = ("fedavg", "fedavgm", "fedprox", "fedadam", "scaffold")
@@ -222,12 +223,32 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     byte_count = (
         estimate_host_disk_bytes(inputs, workload)
         + _estimate_own_tile_bytes(inputs, active_count * round_count)
+        + _count_restored_tiles(inputs) * record_byte_count
         + (stored_count + workload.tile_load.total_spooled_count) * record_byte_count
         + workload.moved_tile_count * RECORD_BYTES_PER_MOVED_TILE
         + active_count * satellite_byte_count
         + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
     return math.ceil(byte_count)
+
+
+def _count_restored_tiles(inputs: Inputs) -> int:
+    """Count the initial tiles that scheduled wipes turn from references into whole records."""
+    scenario, tile_counts = inputs.scenario, inputs.label_counts.sum(axis=1)
+    if not scenario.ground.archive or inputs.dataset.captures:
+        return 0
+    wipes = [
+        fault
+        for fault in inputs.faults
+        if fault.kind in WIPE_FAULT_KINDS and fault.time_s < scenario.training.horizon_s
+    ]
+    satellites = sorted({target for fault in wipes for target in fault.targets})
+    role_count = sum(
+        1 if role == "leader" else STANDBY_COUNT for fault in wipes for role in fault.roles
+    )
+    return int(
+        min(tile_counts[satellites].sum() + role_count * tile_counts.max(), tile_counts.sum())
+    )
 
 
 def _estimate_own_tile_bytes(inputs: Inputs, plan_count: float) -> float:

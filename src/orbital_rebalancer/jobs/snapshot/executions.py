@@ -92,6 +92,8 @@ def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
                     _report_write(os.path.abspath(os.fsdecode(arguments[1])))
             elif arguments[2] & os.O_ACCMODE == os.O_RDONLY:
                 _observers[-1].on_read(path)
+            elif arguments[2] & (os.O_ACCMODE | os.O_TRUNC) == os.O_RDWR and path[-3:] != ".py":
+                _observers[-1].on_read(path)  # np.memmap reads in this mode by default.
             else:
                 _report_write(path)
 

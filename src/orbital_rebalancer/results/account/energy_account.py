@@ -57,7 +57,7 @@ class EnergyAccount:
     def __init__(self, world: WorldRecord) -> None:
         self._world = world
         self._charged_wh = self._failed_wh = self._move_wh = self._restoration_wh = 0.0
-        """Of the epochs in the results, including their hops after the mission time."""
+        """Of the epochs in the results, including their actions after the mission time."""
         self._prepaid_loads: FloatArray = np.empty((0, 4))
         """The build_prepaid_loads rows of those epochs that may end after the mission time."""
         self._late_charges: list[tuple[Schedule, float, float]] = []
@@ -85,8 +85,8 @@ class EnergyAccount:
             self._late_charges.append((schedule, commit.energy_wh, commit.transfer_energy_wh))
 
     def sum_committed_energy(self, time_s: float) -> float:
-        """Return the energy of the epochs so far, without the parts of their hops after time_s."""
-        return self._charged_wh - sum_prepaid_energy(self._prepaid_loads, time_s)[0]
+        """Return the energy of the epochs so far, without what their actions draw after time_s."""
+        return self._charged_wh - sum(sum_prepaid_energy(self._prepaid_loads, time_s))
 
     def compute_balance(
         self,
@@ -111,14 +111,16 @@ class EnergyAccount:
         later_loads_wh = (
             (ends_s - starts_s.clip(min=mission_time_s)).clip(min=0.0) @ powers_w / 3600
         )
-        prepaid_wh, prepaid_move_wh = sum_prepaid_energy(self._prepaid_loads, mission_time_s)
+        prepaid_wh = sum_prepaid_energy(self._prepaid_loads, mission_time_s)
+        prepaid_restoration_wh, prepaid_move_wh, prepaid_training_wh = prepaid_wh
         move_wh = max(self._move_wh - prepaid_move_wh, 0.0)
-        restoration_wh = max(self._restoration_wh - (prepaid_wh - prepaid_move_wh), 0.0)
+        restoration_wh = max(self._restoration_wh - prepaid_restoration_wh, 0.0)
         parts = EnergyParts(
             round_energy_wh=self._charged_wh
             - self._failed_wh
             - self._move_wh
-            - self._restoration_wh,
+            - self._restoration_wh
+            - prepaid_training_wh,
             failed_energy_wh=self._failed_wh,
             move_energy_wh=move_wh,
             restoration_hop_energy_wh=restoration_wh,
@@ -130,7 +132,7 @@ class EnergyAccount:
         return EnergyBalance(
             parts,
             move_wh + restoration_wh + float(started_transfer_wh.sum()),
-            prepaid_wh + float(later_wh.sum() + later_loads_wh),
+            sum(prepaid_wh) + float(later_wh.sum() + later_loads_wh),
             [
                 row._replace(energy_after_target_wh=energy_wh)
                 for row, energy_wh in zip(uncommitted_epochs, later_wh.tolist(), strict=False)

@@ -1,0 +1,12 @@
+# The disk estimate omitted restored tiles
+
+**Found by** the independent test of the clients. With three of eight satellites wiped, a run that was estimated at 53 MiB ended with 130 MiB.
+
+**Cause.** An initial tile is stored as a reference, but a restored one whole. The estimate assumed no fault.
+
+**Fix.** It adds the tiles of each satellite that the fault schedule wipes within the horizon. A job that ends before such a wipe is therefore overestimated.
+
+**Still open.** Random wipes are not estimated. Counting every satellite would refuse a reference job that needs a fraction of that disk.
+The same test found skewed captures under the policy `full` at 1.24 times their estimate, for disk and for memory.
+
+**Test.** `tests/jobs/preview/test_disk_estimate.py`.
