@@ -258,6 +258,9 @@ class Audit:
         copies = (read_file(directory / "tensors" / name) for directory in self.directories)
         return [data for data in copies if hashlib.sha256(data).hexdigest() in name]
 
+    def has_intact_file(self, name: str) -> bool:
+        return bool(self._read_tensor_copies(name))
+
     def read_store(self, directory: Path, includes_unindexed: bool = True) -> Any:
         """Return the ids of the intact tiles in directory."""
         initial_ids = list_ids(self._initial_ranges[int(directory.name)])

@@ -88,17 +88,22 @@ def list_events(responses: list[Response]) -> list[dict[str, Any]]:
     return [item for row in responses if row["command"] == "events" for item in row["output"]]
 
 
-def list_lost_files(audit: Audit) -> list[str]:
-    """Return the files that the driver destroyed for good. `check` must report exactly these."""
+def list_lost_files(audit: Audit, is_final: bool = False) -> list[str]:
+    """Return the files that the driver has damaged, and that no archive can rebuild.
+
+    With is_final, omit those that are intact again, since a second corruption undoes the first.
+    """
     names = () if audit.genesis.has_archive else audit.destroyed_file_names
-    return sorted(f"tensors/{name}" for name in names)
+    return sorted(
+        f"tensors/{name}" for name in names if not (is_final and audit.has_intact_file(name))
+    )
 
 
 def has_lost_file_verdict(audit: Audit, response: Response, is_final: bool) -> bool:
     """Whether `check` reports only destroyed files, and all of them if it is_final."""
     if len(response["output"]) != 1 or "Traceback" in response["errors"]:
         return False
-    (result,), names = response["output"], list_lost_files(audit)
+    (result,), names = response["output"], list_lost_files(audit, is_final)
     reported = sorted(
         item["message"].partition(" ")[0] if item["code"] == "tensor-file-lost" else ""
         for item in result["violations"]
@@ -106,7 +111,7 @@ def has_lost_file_verdict(audit: Audit, response: Response, is_final: bool) -> b
     if response["exit_status"] not in ((1,) if reported else (0, 4)):
         return False
     if len(audit.directories) > 1:  # `check` cannot know that no other host has a copy.
-        count = result["unverified"].get("tensor-file-lost")
+        count = result["unverified"].get("tensor-file-lost", 0)
         return not reported and (not is_final or count == len(names))
     return reported == names if is_final else set(reported) <= set(names)
 

@@ -42,11 +42,14 @@ def run_job(job: Job, faults: Iterable[Fault], extension: Sequence[str] = ()) ->
 
 
 def resume_for_missing_tiles(job: Job, summary: dict[str, Any]) -> dict[str, Any]:
-    """`resume` must bring back every missing tile that has a copy, once the limits allow it."""
+    """`resume` must bring back every missing tile that has a copy, once the limits allow it.
+
+    A job that has ended below its target continues only with a new limit.
+    """
     audit, limits = job.audit, job.audit.limits[-1]
     was_missing, settings = find_missing_with_copy(audit), {}
     horizon_s = 2 * audit.get_planned_time_s() + TRANSFER_MARGIN * compute_uplink_s(audit)
-    if horizon_s > limits.horizon_s or summary["outcome"] == "horizon":
+    if horizon_s > limits.horizon_s or summary["outcome"] in ("horizon", "stopped"):
         settings["horizon_s"] = max(horizon_s, 2 * limits.horizon_s)
     if limits.energy_budget_wh:
         settings["energy_budget_wh"] = AMPLE_BUDGET_WH

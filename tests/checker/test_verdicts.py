@@ -116,6 +116,16 @@ def test_edited_count_of_faults_or_losses_fails(directory, key, change):
 
 
 @pytest.mark.processes
+def test_edited_losses_fail_although_their_parts_add_up(directory):
+    summary = json.loads(directory.summary.read_text())
+    counts = {key: summary[key] + 1 for key in ("lost_tile_count", "returned_tile_count")}
+    directory.summary.write_text(json.dumps(summary | counts))
+    (violation,) = check_run(directory.root).violations
+    assert violation.code == "summary-mismatch"
+    assert "lost_tile_count" in violation.message
+
+
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("key", "value"),
     [

@@ -101,7 +101,7 @@ def test_lost_tiles_are_returned_restored_or_missing(directory, summary, read_ta
     for table in map(read_table, ("tiles", "fault-effects")):
         assert table[list(totals)].sum().to_dict() == pytest.approx(totals)
         np.testing.assert_allclose(table[list(totals)].sum(axis=1), table["lost_tile_count"])
-    expected = "Of {:,} lost tiles, {:,} returned from intact copies on satellites, {:,} were "
+    expected = "Of {:,} lost tiles, {:,} returned from intact copies, {:,} were "
     expected += "restored from the ground and {:,} are missing."
     page = (directory / "report.html").read_text()
     assert expected.format(summary["lost_tile_count"], *totals.values()) in page

@@ -77,8 +77,10 @@ def test_extension_trains_on_without_the_lost_tiles_of_the_ground(tmp_path):
     assert extended["missing_tile_counts"] == {"ground": tile_count}
     assert f" {tile_count} missing tiles" in extended["reason"]
     path.write_bytes(content)
-    summary = run_json_command("resume", directory, "--check")
-    assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
+    for extension in [], ["--set=training.horizon_s=35"]:  # Only the second logs the return.
+        summary = run_json_command("resume", directory, "--check", *extension)
+        assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
+        assert summary["lost_tile_count"] == summary["returned_tile_count"] == tile_count
 
 
 @pytest.mark.parametrize("objective", ["accuracy", "time"])

@@ -9,7 +9,13 @@ from random import Random
 
 import numpy as np
 import pytest
-from support.damaged_stores import RECORD_BYTE_COUNT, RECORDS, SECTOR_BYTES, reject_segment_appends
+from support.damaged_stores import (
+    RECORD_BYTE_COUNT,
+    RECORDS,
+    SECTOR_BYTES,
+    corrupt_during_read,
+    reject_segment_appends,
+)
 
 from orbital_rebalancer.base.ranges import subtract_ranges
 from orbital_rebalancer.checker.tiles.stores import DirectoryFiles, StoreFormat, verify_store
@@ -412,6 +418,19 @@ def test_corrupt_record_costs_one_tile_on_a_full_disk(disk, tmp_path, monkeypatc
     begin_epoch(store, 4)
     assert_holds(store, OWNED)
     assert list_verified(tmp_path) == OWNED
+
+
+@pytest.mark.parametrize("read_index", [0, 2])
+def test_tile_that_is_corrupted_while_its_segment_is_indexed_again_is_set_aside(
+    disk, tmp_path, monkeypatch, read_index
+):
+    """The first read identifies the records, and the third one copies row 4."""
+    store = open_full_store_without_journal(disk, tmp_path, monkeypatch, [4])
+    invert_byte(path := find_received_segment(tmp_path), 4 * RECORD_BYTE_COUNT)
+    monkeypatch.undo()
+    corrupt_during_read(monkeypatch, store, path, 2 * RECORD_BYTE_COUNT, read_index)
+    begin_epoch(store, 4)
+    assert store.held == subtract_ranges(OWNED, [(342, 343)])
 
 
 def test_second_indexing_in_place_keeps_releases_and_set_aside_tiles(disk, tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ import os
 
 import numpy as np
 import pytest
+from support.damaged_stores import corrupt_during_read
 
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
@@ -235,3 +236,35 @@ def test_a_bad_sector_of_a_full_disk_costs_only_its_tiles(tmp_path, monkeypatch,
     expected = list_id_runs(tile_ids[tile_ids // 512 != sector])
     assert store.held == [piece[:2] for piece in pieces] == expected
     assert evidence.has_bad_tiles
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("has_lost_sector", [False, True])
+def test_reference_that_is_corrupted_during_a_repair_is_set_aside(
+    tmp_path, monkeypatch, is_running, has_lost_sector
+):
+    records, references = write_large_segment(tmp_path, 200)
+    path, everything = tmp_path / "segment-0.tiles", [(0, 200)]
+    store = build_store(tmp_path, records)
+    store.recover(everything, must_verify=True)
+    references[: 64 if has_lost_sector else 1] = 0
+    references.tofile(path)
+    corrupt_during_read(monkeypatch, store, path, 150 * 8, read_index=0 if is_running else 1)
+    if is_running:
+        assert (store.read_tiles([(0, 1)]) is not None) == has_lost_sector
+    else:
+        store.recover(everything, must_verify=True)
+    assert store.held == [(0 if has_lost_sector else 1, 150), (151, 200)]
+
+
+def test_corrupt_reference_does_not_set_aside_the_newer_copy_of_its_tile(tmp_path):
+    references = REFERENCES[INITIAL_IDS]
+    references[3] ^= np.uint64(1)
+    references.tofile(path := tmp_path / "segment-0.tiles")
+    store = open_store(tmp_path)
+    assert store.stage_tiles(1, 3, RECORDS[3:4])
+    store.sync_tiles()
+    references[5] ^= np.uint64(1)
+    references.tofile(path)
+    assert store.read_tiles([(5, 6)]) is None
+    assert store.held == [(0, 5), (6, 20), (40, 60)]

@@ -1,6 +1,7 @@
-"""Tile records, and a disk that rejects their appends."""
+"""Tile records, and disks that reject their appends or corrupt them."""
 
 import errno
+import itertools
 import os
 
 import numpy as np
@@ -22,3 +23,20 @@ def reject_segment_appends(disk, monkeypatch):
         append(name, data)
 
     monkeypatch.setattr(disk, "append", append_journal_only)
+
+
+def corrupt_during_read(monkeypatch, store, path, offset, read_index):
+    """Invert the byte at offset of path just before the read of that byte with read_index."""
+    read_into, read_indices = store.disk.read_into, itertools.count()
+
+    def read_with_corruption(name, position, buffer):
+        is_covered = name == path.name and position <= offset < position + len(buffer)
+        if is_covered and next(read_indices) == read_index:
+            with path.open("r+b") as file:
+                file.seek(offset)
+                (value,) = file.read(1)
+                file.seek(offset)
+                file.write(bytes([value ^ 0xFF]))
+        return read_into(name, position, buffer)
+
+    monkeypatch.setattr(store.disk, "read_into", read_with_corruption)

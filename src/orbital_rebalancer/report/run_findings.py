@@ -234,7 +234,7 @@ def _describe_lost_tiles(run: RunData) -> str:
     summary = run.summary
     return (
         f"Of {format_count(summary['lost_tile_count'], 'lost tile')}, "
-        f"{summary['returned_tile_count']:,} returned from intact copies on satellites, "
+        f"{summary['returned_tile_count']:,} returned from intact copies, "
         f"{summary['restored_tile_count']:,} were restored from the ground and "
         f"{run.missing_counts.sum():,} are missing."
     )

@@ -72,6 +72,12 @@ class SegmentContents(NamedTuple):
     byte_count: int
 
 
+class ReferenceRepair(NamedTuple):
+    is_repaired: bool
+    corrupt: Ranges
+    """The tiles whose references were read as corrupt, outside of the lost sectors."""
+
+
 class SegmentFiles:
     """Every method may raise OSError. If render_tiles is given, segment 0 holds references."""
 
@@ -197,14 +203,16 @@ class SegmentFiles:
         self._read_rows(0, position, rows)
         return np.asarray(identify_references(rows.view(REFERENCE)) == tile_ids)
 
-    def repair_references(self) -> bool:
-        """Compute the references of each lost sector again. Return whether any were repaired.
+    def repair_references(self) -> ReferenceRepair:
+        """Compute the references of each lost sector again.
 
         A sector holds hundreds of references, whose pixels are still in the data set. A file that
         is cut, or readable without any intact reference, is no longer this store's, and stays so.
         """
+        corrupt: Ranges = []
         with contextlib.suppress(OSError):  # The tiles are then set aside.
-            if (references := self._build_repaired_references()) is not None:
+            references, corrupt = self._build_repaired_references()
+            if references is not None:
                 self._record_event(FileDamaged(self._satellite, _SEGMENT_0_NAME))
                 if NEW_REFERENCES_NAME in self._disk.list_files():
                     self._disk.remove(NEW_REFERENCES_NAME)
@@ -212,25 +220,27 @@ class SegmentFiles:
                 self._disk.sync_file(NEW_REFERENCES_NAME)
                 self._disk.rename(NEW_REFERENCES_NAME, _SEGMENT_0_NAME)
                 self._disk.sync_directory()
-                return True
-        return False
+                return ReferenceRepair(True, corrupt)
+        return ReferenceRepair(False, corrupt)
 
-    def _build_repaired_references(self) -> RecordArray | None:
+    def _build_repaired_references(self) -> tuple[RecordArray | None, Ranges]:
+        """Return the new content of segment 0, if any, and ReferenceRepair.corrupt."""
         tile_ids = list_tile_ids([(0, 0), *self.initial_ranges])
         if self._render_tiles is None or not 0 < len(tile_ids) == self.count_records(0):
-            return None
+            return None, []
         references = np.zeros(len(tile_ids), REFERENCE)
         read = partial(self._disk.read_into, _SEGMENT_0_NAME)
         has_errors = read_sectors(read, 0, references.data.cast("B")).has_errors
         is_intact = identify_references(references) == tile_ids
-        (rows,) = _find_lost_sectors(references, is_intact).nonzero()
+        is_lost = _find_lost_sectors(references, is_intact)
+        rows, corrupt = np.flatnonzero(is_lost), list_id_runs(tile_ids[~(is_intact | is_lost)])
         is_one_bad_sector = has_errors and references.nbytes <= SECTOR_BYTES
         if not (len(rows) and (is_intact.any() or is_one_bad_sector)):
-            return None
+            return None, corrupt
         for block in np.array_split(rows, -(-len(rows) // self.block_record_count)):
             digests = compute_digests(self._render_tiles(tile_ids[block])[:, :-CHECKSUM_BYTES])
             references[block] = build_references(tile_ids[block], digests)
-        return references
+        return references, corrupt
 
     def _read_blocks(self, segment: int, record_count: int) -> Iterator[tuple[slice, ByteArray]]:
         """Yield the first record_count records. A corrupt reference gives a corrupt record."""

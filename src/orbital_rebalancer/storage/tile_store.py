@@ -47,7 +47,7 @@ from orbital_rebalancer.records.store import (
 from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.journal import AccountCopy, Journal
-from orbital_rebalancer.storage.segment_files import SegmentFiles
+from orbital_rebalancer.storage.segment_files import ReferenceRepair, SegmentFiles
 from orbital_rebalancer.storage.tile_index import TileIndex
 
 COMPACTION_EPOCH_COUNT = 256
@@ -110,8 +110,10 @@ class TileStore:
         has_lost_segments = self._rebuild_index()
         indexed = self._index.ranges
         self.held = self._find_intact(indexed, must_render=False) if must_verify else indexed
-        if self._repair_references(subtract_ranges(indexed, self.held)):
+        repair = self._repair_references(subtract_ranges(indexed, self.held))
+        if repair.is_repaired:
             self.held = self._find_intact(indexed, must_render=False)
+        self.held = exclude_ranges(self.held, repair.corrupt)
         self._is_open = True
         has_damage = self.held != indexed or self._journal.has_damage
         self._record_recovery(has_damage, self._index.group_ranges())
@@ -396,6 +398,11 @@ class TileStore:
             if not self._copy_tiles(segment, rows, list_id_runs(tile_ids[rows]), epoch):
                 rows = np.sort(positions[contains_tiles(kept, unique_ids)])
                 self._index_in_place(segment, tile_ids[rows], rows, epoch)
+        if segment in self._index.segments:  # The reads above may have met new damage.
+            indexed = self._select_segment_tiles(segment, self.held)
+            intact = self._find_intact(indexed, must_render=False)
+            self._set_aside_tiles(subtract_ranges(indexed, intact))
+        if needed:
             self._record_recovery(has_bad_tiles=False)
             self._remove_released_segments()
         # A record that is corrupt, or that another program has yet to write, may be any tile.
@@ -452,19 +459,30 @@ class TileStore:
     def read_tiles(self, ranges: Ranges) -> ByteArray | None:
         """Return the verified records of ranges, or None after setting the bad ones aside."""
         records, damaged = self._read_verified(ranges)
-        if damaged and self._repair_references(damaged):
-            records, damaged = self._read_verified(ranges)
         if not damaged:
             return records
-        if self.verify_disk():
+        repair = self._repair_references(damaged)
+        if repair.is_repaired:
+            records, damaged = self._read_verified(ranges)
+        self._set_aside_tiles(merge_ranges(damaged + intersect_ranges(repair.corrupt, self.held)))
+        return None if damaged else records
+
+    def _set_aside_tiles(self, damaged: Ranges) -> None:
+        if damaged and self.verify_disk():
             self.held = exclude_ranges(self.held, damaged)
             self._record_recovery(has_bad_tiles=True)
-        return None
 
-    def _repair_references(self, damaged: Ranges) -> bool:
-        """Return whether segment 0 has tiles of damaged, and has been repaired."""
-        extents = self._index.list_extents(damaged)
-        return any(extent.segment == 0 for extent in extents) and self._files.repair_references()
+    def _select_segment_tiles(self, segment: int, ranges: RangeSequence) -> Ranges:
+        """Return the tiles in ranges whose indexed copy is in segment."""
+        extents = self._index.list_extents(ranges)
+        return merge_ranges(extent[:2] for extent in extents if extent.segment == segment)
+
+    def _repair_references(self, damaged: Ranges) -> ReferenceRepair:
+        """Repair segment 0 if it has tiles of damaged. The result names only its indexed tiles."""
+        if not self._select_segment_tiles(0, damaged):
+            return ReferenceRepair(False, [])
+        is_repaired, corrupt = self._files.repair_references()
+        return ReferenceRepair(is_repaired, self._select_segment_tiles(0, merge_ranges(corrupt)))
 
     def stage_tiles(
         self, epoch: int, first_id: int, records: ByteArray, max_tile_count: float = math.inf

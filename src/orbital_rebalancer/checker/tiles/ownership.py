@@ -181,6 +181,17 @@ class Ownership:
         """Count the tiles that satellite finally owns, and has not reported lost."""
         return count_tiles(self.missing[satellite].find_absent(self.owned[satellite].list_ranges()))
 
+    def count_logged_losses(self) -> int:
+        """Count the tiles that become missing on the ground's chain. Reports repeat a loss."""
+        count = 0
+        for owner in self._loss_reporters:
+            tiles = self.tiles[owner]
+            for epoch, change in tiles.changes:
+                if change.lost and self.tree.is_ancestor(epoch, self._log.head.base_epoch):
+                    tiles.seek_commit(self.tree.parents[epoch])
+                    count += count_tiles(tiles.missing.find_absent(change.lost))
+        return count
+
     def list_missing_tiles(self, satellite: int, intact: Ranges | None) -> Ranges:
         """Return the tiles that satellite finally owns, and has reported lost or lacks in intact.
 

@@ -13,6 +13,9 @@ from orbital_rebalancer.checker.tiles.tile_set import TileSet, count_tiles
 from orbital_rebalancer.records.ground import GROUND_NAME
 from orbital_rebalancer.records.history import Recovered
 
+_FIRST_GROUND_LOSS_FORMAT_VERSION = 9
+"""The lost_tile_count of an earlier summary omits the tiles of the ground."""
+
 
 def _check_logged_stores(
     logged: Mapping[int, Ranges],
@@ -58,6 +61,12 @@ def check_stated_losses(
         missing = {
             names[key]: ownership.list_missing_tiles(key, present.get(key)) for key in satellites
         }
+        if summary.get("format_version") not in range(_FIRST_GROUND_LOSS_FORMAT_VERSION):
+            final = [*(missing[names[key]] for key in satellites), log.lost_ground_tiles]
+            expected["lost_tile_count"] = ownership.count_logged_losses() + sum(
+                count_tiles(logged.find_absent(ranges))
+                for logged, ranges in zip(ownership.missing, final, strict=True)
+            )
         copies = TileSet(bounds for ranges in intact.values() for bounds in ranges)
         missing[GROUND_NAME] = missing.get(GROUND_NAME, []) + log.lost_ground_tiles
         counts = Counter({name: count_tiles(ranges) for name, ranges in missing.items()})

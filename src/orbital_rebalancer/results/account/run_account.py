@@ -150,6 +150,7 @@ class RunAccount:
         )
         self.epochs.append(row)
         self.tiles.add_flows(flows)
+        self.tiles.add_ground_losses(commit)
         self.energy.add_epoch(epoch)
         update_transfers(self._transfers, self._reader, epoch)
         self._add_tile_hops(epoch)
@@ -240,9 +241,8 @@ class RunAccount:
         """Return the values of ACCOUNT_KEYS. The arguments are those of compute_totals."""
         reader, energy = self._reader, self.energy_balance
         tiles = self.tiles.compute_totals(logged, verified)
-        # Only tiles of the ground return to a satellite without counting for another one.
-        lost_ground_count = int((tiles.regained_tile_count - tiles.returned_tile_count).sum())
-        lost_ground_count += verified.missing_ground_count
+        lost_ground_count = self.tiles.count_ground_losses(logged, verified)
+        returned_ground_count = lost_ground_count - verified.missing_ground_count
         is_abandoned = [row.is_abandoned for row in self.uncommitted_epochs if row.has_round]
         return {
             "mission_time_s": self.mission_time_s,
@@ -261,7 +261,7 @@ class RunAccount:
             "moved_bits": self._tile_hop_count * 8.0 * reader.scenario.data.tile_bytes,
             "ground_tile_count": int(logged.ground_counts.sum()) + logged.missing_ground_count,
             "lost_tile_count": int(tiles.lost_tile_count.sum()) + lost_ground_count,
-            "returned_tile_count": int(tiles.regained_tile_count.sum()),
+            "returned_tile_count": int(tiles.returned_tile_count.sum()) + returned_ground_count,
             "restored_tile_count": int(tiles.restored_tile_count.sum()),
             "restoration_s": self._restoration_s,
             "restoration_energy_wh": self.energy.restoration_epoch_wh,

@@ -1,6 +1,6 @@
 """Follows each satellite's tiles through moves, losses, returns and restorations.
 
-Invariants, for every satellite:
+The ground's losses are only counted. Invariants, for every satellite:
     lost = returned + restored + missing
     final = initial - sent + received - lost + restored + regained
 """
@@ -10,8 +10,11 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.ranges import count_tiles, subtract_ranges
 from orbital_rebalancer.protocol.state.ownership import Ownership
+from orbital_rebalancer.protocol.state.retention import list_intervals
 from orbital_rebalancer.records.arrays import OWNED_RANGE
+from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.results.log_reader import LoggedEpoch
 
 
@@ -70,9 +73,24 @@ class TileAccount:
 
     def __init__(self, satellite_count: int) -> None:
         self._flows = np.zeros((len(TileFlows._fields), satellite_count), np.int64)
+        self._logged_ground_loss_count = 0
 
     def add_flows(self, flows: TileFlows) -> None:
         self._flows += flows
+
+    def add_ground_losses(self, commit: Commit) -> None:
+        """Unlike a satellite, the ground logs each loss once."""
+        rows = commit.lost[commit.lost["satellite"] == self._flows.shape[1]]
+        self._logged_ground_loss_count += int((rows["stop"] - rows["first"]).sum())
+
+    def count_ground_losses(self, logged: Ownership, verified: Ownership) -> int:
+        """Count the tiles that the ground has lost. The arguments are those of compute_totals."""
+        logged_missing, verified_missing = (
+            list_intervals(item, item.is_missing & (item.owners == item.satellite_count))
+            for item in (logged, verified)
+        )
+        unlogged_count = count_tiles(subtract_ranges(verified_missing, logged_missing))
+        return self._logged_ground_loss_count + unlogged_count
 
     def compute_totals(self, logged: Ownership, verified: Ownership) -> TileFlows:
         """Return the flows of the whole run.
