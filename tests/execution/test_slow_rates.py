@@ -147,6 +147,18 @@ def test_check_finds_a_slow_charge_after_a_report_of_full_speed(tmp_path, monkey
 
 
 @pytest.mark.simulated
+@pytest.mark.parametrize(("silence_s", "is_expired"), [(100, False), (150, True)])
+def test_check_finds_a_slow_charge_after_its_report_has_expired(tmp_path, silence_s, is_expired):
+    """The edit removes the reports of sat1, which is still charged at half of its speed."""
+    run = record_fault(tmp_path, "ground", "slow_processor", (1,), 0, 200, 0.5)
+    for commit in list(run.records):
+        if type(commit) is Commit and 20 < commit.time_s < 20 + silence_s:
+            reported = commit.reported & (np.arange(len(SATELLITES)) != 1)
+            run.edit_record(commit, reported=reported, measured_rates=())
+    assert ("wrong-training-charge" in get_codes(run.check())) == is_expired
+
+
+@pytest.mark.simulated
 def test_check_finds_a_hop_at_the_planned_rate(tmp_path, monkeypatch):
     monkeypatch.setattr(FaultGate, "_is_late", lambda *_: False)
     run = record_fault(tmp_path, "ground", "slow_link", SATELLITES, 30, 100, 0.5)

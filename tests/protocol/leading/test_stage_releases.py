@@ -197,9 +197,15 @@ def test_checker_recounts_the_operations_of_a_stage(tmp_path, monkeypatch, name,
 
 @pytest.mark.simulated
 @pytest.mark.usefixtures("clear_layout_caches")
-def test_checker_rejects_kernels_with_more_operations_than_the_whole_model(tmp_path, monkeypatch):
-    """Too many positions overstate what a stage saves, in the charge and in the log alike."""
-    monkeypatch.setattr(patch_cnn, "Kernel", lambda *fields: Kernel(*fields[:-1], fields[-1] + 2))
+@pytest.mark.parametrize("excess_count", [1, 2])
+def test_checker_rejects_kernels_with_too_many_positions(tmp_path, monkeypatch, excess_count):
+    """They overstate what a stage saves, in the charge and in the log alike.
+
+    No stride gives 5 positions, and 6 have more operations than the whole model.
+    """
+    monkeypatch.setattr(
+        patch_cnn, "Kernel", lambda *fields: Kernel(*fields[:-1], fields[-1] + excess_count)
+    )
     cluster = InProcessCluster(build_mesh_job(tmp_path, **SETTINGS | GROUND))
     cluster.run_until_epoch(1)
     assert get_violation_codes(cluster) == {"wrong-training-charge"}

@@ -1,6 +1,7 @@
 """Checks that a round of a smaller stage is charged the operations and values of that stage."""
 
 import math
+from itertools import filterfalse
 
 from orbital_rebalancer.checker.energy.charges import RELATIVE_TOLERANCE
 from orbital_rebalancer.checker.findings import Findings
@@ -82,6 +83,8 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
         )
     if (kernel_flops := sum(map(_count_kernel_flops, model.kernels))) > flops:
         return f"the kernels have {kernel_flops:g} operations, but the whole sample has {flops:g}"
+    for kernel in filterfalse(_has_possible_positions, model.kernels):
+        return f"no strides give {kernel} its position_count"
     moment_count = expansion_flops = 0
     if stage is Stage.HEAD:
         flops, value_count, moment_count = _count_head_work(model)
@@ -108,6 +111,15 @@ def _describe_wrong_stage(spec: RoundSpec, stage: Stage, element_count: int | No
     if per_sample < 2 * moment_count or per_round < expansion_flops:
         return f"a trainer is not charged for the moments or the kernels of {stage.name}"
     return ""
+
+
+def _has_possible_positions(kernel: Kernel) -> bool:
+    """Return whether some stride for each axis gives kernel.position_count."""
+    row_counts, column_counts = (
+        {(length - kernel.size) // stride + 1 for stride in range(1, length + 1)}
+        for length in kernel.padded_shape
+    )
+    return any(kernel.position_count / count in column_counts for count in row_counts if count > 0)
 
 
 def _count_kernel_flops(kernel: Kernel) -> int:

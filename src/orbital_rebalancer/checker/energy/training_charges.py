@@ -15,6 +15,8 @@ from orbital_rebalancer.records.work import CODEC_FLOPS
 from orbital_rebalancer.scenario.schema import Scenario
 
 FIRST_FORMAT_WITH_WORK = 8
+MIN_VALIDITY_S, VALIDITY_EPOCH_COUNT = 120.0, 4
+"""A slow report expires after that time, or after that multiple of its epoch if that is longer."""
 
 
 def check_training_charges(
@@ -29,7 +31,7 @@ def check_training_charges(
         if spec is None or plan.format_version < FIRST_FORMAT_WITH_WORK:
             continue
         speeds = tiles_per_s.copy()
-        for satellite, factor in factors.get(id(epoch.base.commit), {}).items():
+        for satellite, (factor, _) in factors.get(id(epoch.base.commit), {}).items():
             speeds[satellite] *= factor
         for error in (
             _describe_wrong_costs(spec, flop_s * median_tiles_per_s),
@@ -48,15 +50,21 @@ def compute_absent_work(spec: RoundSpec | None, sample_counts: IntArray | int) -
     return absent
 
 
-def _collect_speed_factors(log: LogReplay) -> dict[int, dict[int, float]]:
-    """Return, by a commit's id, the factor in each slow satellite's last report on its chain."""
-    factors: dict[int, dict[int, float]] = {}
+def _collect_speed_factors(log: LogReplay) -> dict[int, dict[int, tuple[float, float]]]:
+    """Return, by a commit's id, the factor and expiry of each valid slow report on its chain."""
+    factors: dict[int, dict[int, tuple[float, float]]] = {}
     for state in log.states.values():
         if isinstance(commit := state.record, Commit) and state.parent:
             earlier = factors.get(id(state.parent.commit), {})
-            kept = {node: factor for node, factor in earlier.items() if not commit.reported[node]}
+            kept = {
+                node: (factor, expiry_s)
+                for node, (factor, expiry_s) in earlier.items()
+                if not commit.reported[node] and expiry_s + TIME_TOLERANCE_S > commit.time_s
+            }
+            epoch_s = commit.time_s - log.epochs[commit.epoch - 1].plans[0].schedule.start_s
+            expiry_s = commit.time_s + max(MIN_VALIDITY_S, VALIDITY_EPOCH_COUNT * epoch_s)
             factors[id(commit)] = kept | {
-                node: factor
+                node: (factor, expiry_s)
                 for node, peer, factor in commit.get_measured_rates()
                 if node == peer and factor > 0 and 0 <= node < log.satellite_count
             }

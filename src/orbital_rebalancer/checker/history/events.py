@@ -98,6 +98,10 @@ class History:
         self.fault_events: dict[int, list[FaultEvent]] = defaultdict(list)
         """By host."""
         self.link_faults: list[LinkFault] = []
+        self.process_faults: list[tuple[int, HostStarted, FaultInjected]] = []
+        """Each crash and pause, after its event's index and the start of its file."""
+        self.load_debit_indices: list[int] = []
+        """Of list_events(LoadDebited)."""
         self._satellite_count = satellite_count
         self._findings = findings
         self._files: list[HostFile] = []
@@ -178,6 +182,8 @@ class History:
         for index, event in host_events[1:]:
             if isinstance(event, FaultEvent):
                 self.fault_events[start.host_index].append(event)
+            elif isinstance(event, LoadDebited):
+                self.load_debit_indices.append(index)
             if isinstance(event, EpochStarted):
                 attempt = tag[2] + 1 if tag[:2] == (event.term, event.epoch) else 0
                 tag, epoch = (event.term, event.epoch, attempt), max(epoch, event.epoch)
@@ -186,6 +192,8 @@ class History:
             elif isinstance(event, FaultInjected):
                 self._events_by_type[FaultInjected].append(event)
                 self.fault_ids[start.host_index].add(event.fault_id)
+                if event.kind in PROCESS_FAULT_KINDS:
+                    self.process_faults.append((index, start, event))
                 if event.kind in ("partition", "link_drop"):
                     self.link_faults.append(LinkFault(event, index, self.event_count))
                 elif event.kind in PROCESS_FAULT_KINDS and (
@@ -291,6 +299,10 @@ class History:
         sent["execution"] = np.where(is_satellite, executions, -sent["term"])
         lasts = debits[(np.diff(debits["satellite"], append=-1) != 0) & (debits["satellite"] >= 0)]
         latest[lasts["satellite"]] = lasts
+
+    def find_files(self, indices: IntArray) -> IntArray:
+        """Return the number of the file that has each event of indices."""
+        return np.asarray(np.searchsorted(self._file_offsets, indices, "right") - 1)
 
     def _find_attempts(self, indices: IntArray) -> IntArray:
         return np.asarray(self._attempts[0].searchsorted(indices) - 1)

@@ -34,6 +34,7 @@ from orbital_rebalancer.checker.traffic.links import (
     check_link_faults,
     list_transmissions,
 )
+from orbital_rebalancer.checker.traffic.outages import OutageCheck
 from orbital_rebalancer.checker.traffic.routes import RouteCheck
 from orbital_rebalancer.checker.traffic.true_rates import RecordedRates
 from orbital_rebalancer.checker.workers import start_grouped_map
@@ -75,6 +76,8 @@ class WindowCheck:
         self.times = PlanTimes(log)
         self.admissions = build_admissions(log, history, self.times.epochs, findings)
         self._repeats = RepeatCheck(log, history, findings)
+        self._outages = OutageCheck(history, log.satellite_count)
+        self._outages.check_load_debits(findings)
         self._receivers: dict[int, set[int]] = defaultdict(set)
         for handoff in ownership.handoffs:
             if handoff.target < log.satellite_count:
@@ -127,6 +130,8 @@ class WindowCheck:
         check_link_faults(log, history, traffic, sent, findings)
         check_stream_sizes(scenario, log, traffic, findings)
         routes = RouteCheck(log, history, traffic, findings)
+        debits = _select_in_order(history.debits, numbers)
+        self._outages.check_window(traffic, routes, debits, bounded, findings)
         causality = CausalityCheck(log, traffic, routes)
         causality.check_order(intervals[:0] if self._fedbuff.is_used else intervals, findings)
         self._fedbuff.check_window(history, traffic, trainings, findings)
