@@ -1,5 +1,6 @@
 """`check` finds damaged results, and blames a run for nothing that its operator may do."""
 
+import itertools
 import json
 import shutil
 import sqlite3
@@ -26,6 +27,7 @@ from orbital_rebalancer.records.history import (
     Stored,
     Trained,
     UnscheduledFault,
+    encode_events,
     read_events,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -166,6 +168,14 @@ def test_every_prefix_of_an_event_is_a_partial_line(directory):
     for line in map(msgspec.json.encode, [*events.values(), *unusual]):
         prefixes = (line[:stop] + b"\n" for stop in range(1, len(line)))
         assert [prefix for prefix in prefixes if not is_partial_line(prefix)] == []
+
+
+def test_line_with_an_inverted_bit_is_not_partial():
+    line = encode_events([UnscheduledFault("sat0", "it crashed")]).rstrip()
+    assert all(is_partial_line(line[:stop] + b"\n") for stop in range(1, len(line)))
+    for index, bit in itertools.product(range(len(line)), range(8)):
+        damaged = line[:index] + bytes([line[index] ^ 1 << bit]) + line[index + 1 :]
+        assert not all(map(is_partial_line, damaged.split(b"\n"))), damaged
 
 
 @pytest.mark.processes

@@ -342,8 +342,14 @@ class SatelliteExecutor:
         endpoint, message, copies = send.target, send.message, self._state_copies
         if endpoint >= self._satellite_count:
             self._commit_debits()
-        if copies and isinstance(message, ReportMessage) and endpoint not in copies.satellites:
-            copies.sync_slots()  # This covers the client state of each update in the report.
+        # The sync covers the client state of each update in the report.
+        if (
+            copies
+            and isinstance(message, ReportMessage)
+            and endpoint not in copies.satellites
+            and not copies.sync_slots()
+        ):
+            self._store.record_damage(copies.file_name)
         if endpoint >= self._satellite_count and self.machine.is_root and self._role is not None:
             self._role.add_report(message)
         else:

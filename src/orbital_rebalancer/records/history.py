@@ -409,6 +409,12 @@ def encode_events(events: Iterable[HistoryEvent]) -> bytes:
     return b"".join([b'%b,"crc":"%08x"}\n' % (body, zlib.crc32(body)) for body in bodies])
 
 
+def has_whole_checksum(line: bytes) -> bool:
+    """Return whether line has all the bytes that encode_events writes after the checksum's key."""
+    _, key, suffix = line.removesuffix(b"\n").rpartition(_CHECKSUM_KEY)
+    return bool(key) and len(suffix) >= _CHECKSUM_SUFFIX_BYTES
+
+
 def decode_event(line: bytes) -> AnyEvent:
     """Raise ChecksumError for a damaged line, or else DecodeError or UnicodeDecodeError.
 

@@ -142,7 +142,13 @@ def fetch_started_job(
 
     While no other host runs, originals that give the job's id can take the place of their files.
     """
-    if (genesis := _query_genesis(scenario, options, secret)) is None:
+    try:
+        genesis = _query_genesis(scenario, options, secret, SNAPSHOT_TIMEOUT_S)
+    except InfeasibleError:
+        if not _has_originals(scenario, directory):
+            return False  # An error in the inputs is reported without a further wait.
+        genesis = _query_genesis(scenario, options, secret, None)
+    if genesis is None:
         return False
     require_empty_directory(directory.root)
     fetch_files = partial(_fetch_from_peers, scenario, directory, options, secret, genesis.job_id)
@@ -215,20 +221,23 @@ def _read_logged_job(log: CommitLog) -> _LoggedJob | None:
 
 
 def _query_genesis(
-    scenario: Scenario, options: HostOptions, secret: str | None
+    scenario: Scenario, options: HostOptions, secret: str | None, timeout_s: float | None
 ) -> _LoggedJob | None:
-    """Return the job on several hosts that has begun in etcd, if there is one."""
+    """Return the job on several hosts that has begun in etcd, if there is one.
+
+    Raise InfeasibleError if etcd does not answer within timeout_s, or its default for None.
+    """
 
     def read_payload() -> bytes:
-        open_log = partial(deployment.open_log, scenario, Path(), SNAPSHOT_TIMEOUT_S)
+        open_log = partial(deployment.open_log, scenario, Path(), timeout_s)
         # Another host may move the log of an earlier format during the first read, but only once.
         return msgspec.json.encode(_read_logged_job(open_log()) or _read_logged_job(open_log()))
 
     if len(options.hosts) <= 1 or not scenario.cluster.etcd_endpoints:
         return None
-    # execute_steps reports an unusable log, after the errors in the inputs and options.
+    # execute_steps reports a wrong endpoint or secret, after the errors in the inputs and options.
     with (
-        contextlib.suppress(InfeasibleError, InputError),
+        contextlib.suppress(InputError),
         open_deployment(scenario, options, secret) as deployment,
     ):
         reply = call_in_child(read_payload, scenario.cluster.failure_timeout_s)

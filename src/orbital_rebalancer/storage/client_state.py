@@ -76,6 +76,7 @@ class StateCopies(Protocol):
     """COPY_SLOT_COUNT slots for each of a host's satellites, outside their disks."""
 
     satellites: range
+    file_name: str
 
     def read_slot(self, satellite: int, slot: int) -> bytes:
         """Return the content, which is empty if the slot is unused or corrupt."""
@@ -86,8 +87,8 @@ class StateCopies(Protocol):
     def clear_slots(self, satellite: int) -> None:
         """Durably empty the slots of satellite, once the syncs of its log have completed."""
 
-    def sync_slots(self) -> None:
-        """Make the slots of all satellites durable."""
+    def sync_slots(self) -> bool:
+        """Make the slots of all satellites durable. Else sync their logs, and return False."""
 
 
 def encode_record(model_version: int, state: NamedTensors) -> memoryview:

@@ -1,9 +1,11 @@
 """Client states that are durable only as copies in their host's file."""
 
 import contextlib
+import errno
 import itertools
 import os
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -145,3 +147,20 @@ def test_reported_state_survives_a_power_loss_or_kill_at_any_point(tmp_path, mon
             rng.choice([satellite.restart, satellite.lose_power, satellite.lose_power])()
     satellite.copies.close()
     assert not satellite.damaged_names
+
+
+def test_logs_are_synced_if_the_sync_of_the_copies_fails(tmp_path, monkeypatch):
+    """The last satellite has saved no state."""
+    paths = [tmp_path / "satellites" / str(index) / LOG_NAME for index in SATELLITES[:-1]]
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        path.touch()
+    synced_inodes = []
+    monkeypatch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+    monkeypatch.setattr(os, "fsync", lambda key: synced_inodes.append(os.fstat(key).st_ino))
+    with contextlib.closing(StateCopyFile(tmp_path, SATELLITES)) as copies:
+        assert copies.write_slot(SATELLITES[0], 0, b"state")
+        assert not copies.sync_slots()
+        with pytest.raises(OSError, match="I/O error"):
+            copies.clear_slots(SATELLITES[0])
+    assert synced_inodes == [path.stat().st_ino for path in paths]

@@ -16,7 +16,12 @@ from orbital_rebalancer.base.checksums import ChecksumError
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history.event_tables import EventBlock, EventFile, build_block
 from orbital_rebalancer.checker.workers import start_grouped_map
-from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent, decode_event
+from orbital_rebalancer.records.history import (
+    EVENT_DECODER,
+    HistoryEvent,
+    decode_event,
+    has_whole_checksum,
+)
 from orbital_rebalancer.records.run_files import translate_errors
 
 BLOCK_BYTES = 2**21
@@ -34,6 +39,8 @@ class _DecodedBlock(NamedTuple):
 
 def is_partial_line(line: bytes) -> bool:
     """Whether line is the start of a JSON value, as a killed writer leaves it."""
+    if has_whole_checksum(line):  # Without its last quote, it would be the start of a string.
+        return False
     text = line.removesuffix(b"\n")
     for suffix in (b"", b"0"):  # A number that is cut after its sign or point needs a digit.
         try:

@@ -1,5 +1,8 @@
 """Checks that no satellite acted during one of its own scheduled crashes or pauses."""
 
+import math
+from itertools import compress
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
@@ -13,6 +16,14 @@ from orbital_rebalancer.records.history import LoadDebited
 _CODE = "action-during-outage"
 _FIRST_FORMAT_VERSION = 9
 """Before, the in-process engine could deliver the plans of an outage after its end."""
+
+
+def _parse_debit_time(key: str) -> float:
+    """Return the TIME_S in LoadDebited.key, or NaN. The loads may precede it by a light time."""
+    try:
+        return float(key.rpartition(" at ")[2])
+    except ValueError:
+        return math.nan
 
 
 class OutageCheck:
@@ -92,12 +103,11 @@ class OutageCheck:
     def check_load_debits(self, findings: Findings) -> None:
         """Check the debits for parcels and for standbys' steps."""
         history = self._history
-        events = zip(history.load_debit_indices, history.list_events(LoadDebited), strict=True)
-        if not len(self._starts) or not (debits := [item for item in events if item[1].loads]):
+        if not (len(self._starts) and (debits := history.list_events(LoadDebited))):
             return
-        indices, satellites = np.array([(index, item.satellite) for index, item in debits]).T
-        starts_s, ends_s = np.array([(item.loads[0][0], item.loads[-1][1]) for _, item in debits]).T
-        for row in np.flatnonzero(self._find_down(indices, satellites, starts_s, ends_s)).tolist():
-            debit = debits[row][1]
+        indices = np.array(history.load_debit_indices)
+        satellites = np.array([debit.satellite for debit in debits])
+        times_s = np.array([_parse_debit_time(debit.key) for debit in debits])
+        for debit in compress(debits, self._find_down(indices, satellites, times_s, times_s)):
             message = f"satellite {debit.satellite} debits {debit.key!r} while it is down"
             findings.add_violation(_CODE, message)

@@ -5,6 +5,7 @@ piece of every slot, then the second, and so on. A round thus dirties one contig
 piece that it uses, and the remainder of the file is a hole.
 """
 
+import contextlib
 import os
 import struct
 import zlib
@@ -14,7 +15,8 @@ from pathlib import Path
 
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.sectors import read_descriptor, read_sectors
-from orbital_rebalancer.storage.client_state import COPY_SLOT_COUNT, MAX_COPY_BYTES
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.storage.client_state import COPY_SLOT_COUNT, LOG_NAME, MAX_COPY_BYTES
 
 STATE_COPY_FILE_NAME = "client-state-copies"
 PIECE_BYTES = 1024
@@ -32,7 +34,7 @@ class StateCopyFile:
     def __init__(
         self, directory: Path, satellites: range, flush_syncs: Callable[[], None] = lambda: None
     ) -> None:
-        self.satellites = satellites
+        self.satellites, self.file_name = satellites, STATE_COPY_FILE_NAME
         self._path, self._flush_syncs = directory / STATE_COPY_FILE_NAME, flush_syncs
         self._descriptor: int | None = None
         self._is_name_durable = False
@@ -74,9 +76,24 @@ class StateCopyFile:
         self._flush_syncs()
         for slot in range(COPY_SLOT_COUNT):
             self.write_slot(satellite, slot, b"")
-        self.sync_slots()
+        self._sync_file()
 
-    def sync_slots(self) -> None:
+    def sync_slots(self) -> bool:
+        try:
+            self._sync_file()
+        except OSError:
+            self._sync_logs()
+            return False
+        return True
+
+    def _sync_logs(self) -> None:
+        """Each copy is of a record in its satellite's log, whose name is already durable."""
+        directory = RunDirectory(self._path.parent)
+        for satellite in self.satellites:
+            with contextlib.suppress(OSError):  # ClientStateLog reports a state that it then lacks.
+                sync_path(directory.get_satellite_directory(satellite) / LOG_NAME)
+
+    def _sync_file(self) -> None:
         if not os.fstat(descriptor := self._open_descriptor()).st_size:
             return
         os.fdatasync(descriptor)
