@@ -82,17 +82,33 @@ def should_postpone_restoration(
     return _can_restore_later(scenario, world, snapshot, delay_s, time_share)
 
 
+def must_restore_now(
+    scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
+) -> bool:
+    """Return whether the missing tiles fit into the remaining uplinks, but not after delay_s."""
+    if _can_restore_later(scenario, world, snapshot, delay_s, time_share):
+        return False
+    return _has_uplink_capacity(scenario, world, snapshot, snapshot.time_s, time_share)
+
+
 def _can_restore_later(
     scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
 ) -> bool:
-    """Return whether the missing tiles fit into the uplinks between a later round and the horizon.
+    """Return whether the missing tiles fit into the uplinks from a later round to the horizon."""
+    version_s = snapshot.time_s / len(snapshot.accuracies) if snapshot.accuracies else 0.0
+    start_s = snapshot.time_s + delay_s + RESTORATION_DELAY_VERSION_COUNT * version_s + MIN_WAIT_S
+    return _has_uplink_capacity(scenario, world, snapshot, start_s, time_share / MIN_CAPACITY_RATIO)
+
+
+def _has_uplink_capacity(
+    scenario: Scenario, world: World, snapshot: PlannerInput, start_s: float, time_share: float
+) -> bool:
+    """Return whether time_share of the uplinks from start_s to the horizon carries the tiles.
 
     Each responsive owner needs the capacity for all tiles, since the owners may share their links.
     """
     counts = snapshot.missing_counts.sum(1) * ~snapshot.silent
-    remaining_bits = MIN_CAPACITY_RATIO * 8 * scenario.data.tile_bytes * counts.sum() * (counts > 0)
-    version_s = snapshot.time_s / len(snapshot.accuracies)
-    start_s = snapshot.time_s + delay_s + RESTORATION_DELAY_VERSION_COUNT * version_s + MIN_WAIT_S
+    remaining_bits = 8.0 * scenario.data.tile_bytes * counts.sum() * (counts > 0)
     end_s = min(scenario.training.horizon_s, world.contacts.end_s)
     while remaining_bits.max() > 0 and start_s < end_s:
         span_s, later = min(CAPACITY_WINDOW_S, end_s - start_s), replace(snapshot, time_s=start_s)

@@ -246,10 +246,46 @@ def test_ground_that_trains_collects_the_receipts_of_a_restoration(tmp_path):
     assert not cluster.leader.committed.ownership.is_missing.any()
 
 
+@pytest.mark.parametrize(("pass_end_s", "is_postponed"), [(140, False), (9000, True)])
+def test_ground_that_trains_restores_tiles_in_the_last_pass_of_their_owner(
+    tmp_path, pass_end_s, is_postponed
+):
+    """sat1 has no crosslink. The first half of the horizon ends at 150 s."""
+    rows = ["gs0,sat0,0,9000,1e8", f"gs1,sat1,50,{pass_end_s},1e8"]
+    settings = write_contacts(tmp_path, rows, (0, 2, 3)) | UNREACHED_TARGET | DOWNLINK
+    cluster = run_with_wiped_disk(tmp_path, settings | {"ground.tiles_per_s": 4}, time_s=20)
+    assert not cluster.leader.committed.ownership.is_missing.any()
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    start_s = next(item.start_s for item in schedules if (item.transfers["target"] == 1).any())
+    assert (start_s >= 150) == is_postponed
+
+
 def test_late_loss_is_restored_in_part(tmp_path):
     """All 40 tiles need 128 s on one uplink."""
     cluster = run_with_wiped_disk(tmp_path, FIXED_DURATION | {"data.tile_bytes": 4e8}, time_s=240)
     assert 0 < cluster.leader.committed.restorable_counts.sum() < 40
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+@pytest.mark.parametrize(("recovery_s", "is_restored"), [(250, True), (9000, False)])
+def test_silent_owner_is_awaited_after_a_plateau(
+    tmp_path, monkeypatch, aggregator, recovery_s, is_restored
+):
+    """sat1 cannot report its loss before the plateau. The wait counts as mission time."""
+    monkeypatch.setattr(
+        PlateauDetector,
+        "add_version",
+        lambda _, version: Plateau(0.5, 10) if version.time_s > 80 else None,
+    )
+    settings = {"training.stop_on_plateau": True, "training.horizon_s": 3000}
+    settings |= {"training.aggregator": aggregator, "planner.policy": "none"}
+    job = build_mesh_job(tmp_path, **UNREACHED_TARGET | settings)
+    cluster = run_planned_job(job, [build_fault("wipe_disk", (1,), 40, recovery_s)])
+    assert list_records(cluster, Finish)[0].status == "plateau"
+    assert cluster.leader.committed.time_s < 600
+    assert any(len(commit.handoffs) for commit in list_records(cluster, Commit)) == is_restored
+    if is_restored:
+        assert_all_tiles_are_held(cluster)
 
 
 def test_plateau_under_a_lease_is_followed_by_the_restoration(tmp_path, monkeypatch):

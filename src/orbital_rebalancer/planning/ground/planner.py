@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.leadership.lease_planner import build_idle_sche
 from orbital_rebalancer.planning.restoration_planner import (
     RestorationPlanner,
     may_postpone_restoration,
+    must_restore_now,
     should_postpone_restoration,
 )
 from orbital_rebalancer.planning.scheduling.waiting import (
@@ -87,10 +88,20 @@ class GroundPlanner:
         return scenario.ground.archive and may_lose_tiles and not is_postponed
 
     def _choose_poll_interval(self, snapshot: PlannerInput) -> float:
-        if not self._needs_loss_reports(snapshot):
+        if not (self._needs_loss_reports(snapshot) or self._has_restorable_tiles(snapshot)):
             return POLL_INTERVAL_S
         interval_s = self.scenario.training.horizon_s / MIN_POLL_COUNT
         return min(max(interval_s, MIN_RETRY_S), POLL_INTERVAL_S)
+
+    def _has_restorable_tiles(self, snapshot: PlannerInput) -> bool:
+        return bool(snapshot.missing_counts[~snapshot.silent].any())
+
+    def _is_restoration_due(self, snapshot: PlannerInput, poll_s: float) -> bool:
+        """An owner's last pass may precede the target, and the second half of the horizon."""
+        arguments = self.scenario, self.world, snapshot, poll_s, RESTORATION_SHARE
+        if may_postpone_restoration(self.scenario.training, snapshot.time_s):
+            return must_restore_now(*arguments)
+        return not should_postpone_restoration(*arguments)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """No satellite has an update to collect again."""
@@ -154,10 +165,8 @@ class GroundPlanner:
         polls_all = polls_all and time_s >= state.next_poll_s
         has_uplinks = (
             time_s >= state.next_restoration_s
-            and bool(snapshot.missing_counts[~snapshot.silent].any())
-            and not should_postpone_restoration(
-                self.scenario, self.world, snapshot, poll_s, RESTORATION_SHARE
-            )
+            and self._has_restorable_tiles(snapshot)
+            and self._is_restoration_due(snapshot, poll_s)
         )
         schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
         if schedule is not None and has_uplinks:

@@ -112,11 +112,21 @@ class StoppingRule:
 
     @property
     def _restores_after_plateau(self) -> bool:
-        """Whether a plateau has ended the training, and a responsive satellite lacks tiles."""
+        """Whether a plateau has ended the training, and a satellite lacks tiles or may lack some.
+
+        This wait counts as mission time, so a silent satellite is awaited only like an absent one.
+        """
         committed = self._committed
         if self._plateau is None or self.is_restoring:
             return False
-        return bool(committed.restorable_counts[~committed.suspects].any())
+        if committed.time_s >= committed.version_s + self._max_absence_s:
+            return bool(committed.restorable_counts[~committed.suspects].any())
+        is_damaged = self._damaged & _find_replaceable(committed)
+        return bool(committed.restorable_counts.any() or is_damaged.any())
+
+    @property
+    def _max_absence_s(self) -> float:
+        return max(self._settings.contact_wait_s, MIN_ABSENCE_S)
 
     @property
     def awaits_satellites(self) -> bool:
@@ -163,7 +173,7 @@ class StoppingRule:
         if 2 * committed.time_s >= first_absence_s + self._settings.horizon_s:
             return set()
         is_awaited = self._unreported | committed.restorable_counts.any(axis=1)
-        if self.is_restoring and self._damaged.any():
+        if self.has_result and self._damaged.any():
             is_awaited |= self._damaged & _find_replaceable(committed)
         missing = list_intervals(committed.ownership, committed.ownership.is_missing)
         for satellite, (_, lost) in self._provisional_losses.items():
@@ -174,7 +184,7 @@ class StoppingRule:
             is_awaited[satellite] |= bool(subtract_ranges(lost, missing))
         is_awaited |= self._unsearched & committed.ownership.is_missing.any()
         awaited = {*np.flatnonzero(is_awaited).tolist(), *(row[2] for row in self._find_copies())}
-        expired_s = committed.time_s - max(self._settings.contact_wait_s, MIN_ABSENCE_S)
+        expired_s = committed.time_s - self._max_absence_s
         return awaited - {
             node for node, since_s in self._absent_since_s.items() if since_s <= expired_s
         }
