@@ -135,8 +135,7 @@ CODE_MEANINGS = {
         ),
         "traffic-across-fault": "A message crossed a link that a fault had cut.",
         "action-during-outage": (
-            "A satellite acted while a crash, a pause or `faults.satellite_outage_share` kept it "
-            "down."
+            "A satellite acted while a fault or `faults.satellite_outage_share` kept it down."
         ),
         "unreported-knowledge": "A leader used a fact that no delivered report had told it.",
     },

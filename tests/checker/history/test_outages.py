@@ -48,3 +48,8 @@ def test_check_finds_actions_before_the_recorded_end_of_a_crash(tmp_path, aggreg
     _, fault = run.find_event(FaultInjected, lambda event: event.time_s == 20)
     run.edit_event(fault, duration_s=100.0)
     assert any(phrase in message for message in list_outage_messages(run))
+
+
+def test_age_of_a_stale_disk_is_no_outage(tmp_path):
+    job = build_mesh_job(tmp_path, **{"training.aggregator": "ground"})
+    assert not get_codes(record_job(job, [build_fault("stale_disk", (2,), 40, 70)]).check())

@@ -99,7 +99,7 @@ class History:
         """By host."""
         self.link_faults: list[LinkFault] = []
         self.process_faults: list[tuple[int, HostStarted, FaultInjected]] = []
-        """Each crash and pause, after its event's index and the start of its file."""
+        """Each fault that stops a process, after its event's index and the start of its file."""
         self.load_debit_indices: list[int] = []
         """Of list_events(LoadDebited)."""
         self._satellite_count = satellite_count

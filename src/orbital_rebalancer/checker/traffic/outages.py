@@ -1,4 +1,4 @@
-"""Checks that no satellite acted during one of its own scheduled crashes or pauses."""
+"""Checks that no satellite acted during a scheduled fault that had stopped it."""
 
 import math
 from itertools import compress
@@ -12,6 +12,7 @@ from orbital_rebalancer.checker.log.chain import TIME_TOLERANCE_S
 from orbital_rebalancer.checker.traffic.hops import Traffic, report_rows
 from orbital_rebalancer.checker.traffic.routes import RouteCheck
 from orbital_rebalancer.records.history import LoadDebited
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
 
 _CODE = "action-during-outage"
 _FIRST_FORMAT_VERSION = 9
@@ -38,6 +39,7 @@ class OutageCheck:
             (index, satellite, fault.time_s, fault.time_s + fault.duration_s)
             for index, start, fault in history.process_faults
             if start.format_version >= _FIRST_FORMAT_VERSION
+            and fault.kind not in OLD_COPY_FAULT_KINDS  # Their duration_s is the age of the copy.
             for satellite in fault.targets
             if start.first_satellite <= satellite < start.stop_satellite
         ]

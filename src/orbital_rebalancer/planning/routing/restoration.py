@@ -33,7 +33,7 @@ def restore_missing_tiles(
         # A relay pays for two hops.
         affordable_counts = costs.count_affordable(links, np.array(reservations.energies_wh) / 2)
         capacities = np.minimum(reservations.sum_free_seconds() / costs.tile_s, affordable_counts)
-        is_open = capacities * costs.tile_s >= 2 * reservations.min_spans_s
+        is_open = (capacities > 0) & (capacities * costs.tile_s >= 2 * reservations.min_spans_s)
         paths = ShortestPaths(links.select(is_open), 1 / capacities[is_open], node_count)
         for target in targets[np.argsort(held_counts[targets].sum(1), kind="stable")].tolist():
             path = [channels[contact] for contact in paths.trace_path(stations, target)[1]]
