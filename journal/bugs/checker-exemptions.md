@@ -15,9 +15,9 @@ but covered more than that reason. Each hole was shown with a tampered run befor
 the reserve. The forecast level is never below the true one while it keeps the reserve itself. By induction over the admissions, it always does.
 120 simulator seeds with true rates (9000000 to 9000119) pass with the new rules.
 
-**Still open.** The bound on kernels is not exact. One position too many of four, in `patch_cnn` on 8 pixels, fits into the operations of the other
-layers and passes. An exact rule needs the model's architecture, which the checker does not import. The checker also ignores that a slow report expires.
+**Closed later.** One position too many of four, in `patch_cnn` on 8 pixels, fitted into the operations of the other layers and passed. Now some stride for each axis must give a kernel's
+positions. A count that a smaller stride would give still passes if it fits, since the checker does not import the model. And a slow report now expires in the checker as it does in the leader.
 
 **Tests.** `test_shutdown_excuses_only_the_income_that_was_lost`, `test_check_finds_a_commit_with_reports_that_omits_its_amendments_energy`,
-`test_check_finds_a_slow_charge_after_a_report_of_full_speed`, `test_checker_rejects_kernels_with_more_operations_than_the_whole_model` and
+`test_check_finds_a_slow_charge_after_a_report_of_full_speed`, `test_check_finds_a_slow_charge_after_its_report_has_expired`, `test_checker_rejects_kernels_with_too_many_positions` and
 `test_recorded_fault_cannot_raise_a_rate`.

@@ -4,8 +4,11 @@
 It drafted a new job from the original files, and then refused the log as another job's. Nothing was lost, and a second `launch` would have joined.
 
 **Probable cause.** The other hosts were moving the log from its name to its run id in that second. A reader that resolves the name before the move, and reads after it, finds no entry.
-The failure was not reproduced. A request that times out after 3 s has the same effect, and still has.
+The failure was not reproduced. A request that timed out after 3 s had the same effect.
 
 **Fix.** The host reads an empty log a second time. A log moves only once.
 
-**Test.** `test_empty_host_finds_a_log_that_moves_during_its_first_read`, with mock logs.
+After a timeout, it no longer assumes that etcd has no job. It asks again with the usual timeout of 30 s, and exits with status 3 if that fails too. An error in its own inputs is still reported
+at once, so a replacement without the original files needs a second `launch` if etcd was slow. The cost is one more draft of the job, only after a timeout.
+
+**Tests.** `tests/runs/test_snapshot_recovery.py`, with mock logs.

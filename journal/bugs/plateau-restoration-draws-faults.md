@@ -12,6 +12,6 @@
 
 **Cost.** An optional field in format 9, which no other plan encodes.
 
-**Not changed.** After a plateau, the job still does not await a silent owner, or a report after a scheduled fault.
+A silent owner was [awaited only later](silent-owner-after-plateau.md).
 
 **Test.** `test_plateau_under_a_lease_is_followed_by_the_restoration` in `tests/protocol/orbit/test_restoration.py`.
