@@ -9,7 +9,7 @@ import pytest
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import EpochData, RunData
-from orbital_rebalancer.results.account.tile_account import TileFlows
+from orbital_rebalancer.results.account.tile_account import GroundTiles, TileFlows
 from orbital_rebalancer.results.forks import UncommittedEpoch
 
 
@@ -52,6 +52,7 @@ def list_effects(epochs, faults, later_counts=(0, 0), uncommitted_epochs=(), pol
         tiles=TileFlows(*np.zeros((6, 2)))._replace(
             lost_tile_count=lost_counts, restored_tile_count=lost_counts
         ),
+        ground_tiles=GroundTiles(),
         missing_counts=np.zeros(2),
         later_lost_tile_counts=np.array(later_counts),
         initial_counts=np.ones((2, 1)),

@@ -27,6 +27,24 @@ def run_and_damage_tile_file(directory, has_archive):
     return summary, path, content
 
 
+def assert_tables_add_up(directory, summary):
+    run_command("report", directory, "--figures", "svg")
+    expected = {key: summary[key] for key in ("lost_tile_count", "returned_tile_count")}
+    expected["missing_tile_count"] = sum(summary["missing_tile_counts"].values())
+    tiles, effects = (
+        pd.read_csv(directory / f"report-files/{name}.csv") for name in ("tiles", "fault-effects")
+    )
+    assert tiles[[*expected]].sum().to_dict() == effects[[*expected]].sum().to_dict() == expected
+    assert (
+        f"and {expected['missing_tile_count']:,} are missing"
+        in (directory / "report.html").read_text()
+    )
+    tiles.columns = tiles.columns.str.removesuffix("_tile_count")
+    assert tiles.eval("initial - sent + received - lost + restored + regained == final").all()
+    assert tiles["received"].sum() == summary["moved_tile_count"]
+    assert tiles["regained"].sum() == summary["returned_tile_count"]
+
+
 @pytest.mark.parametrize("has_summary", [True, False])
 def test_resume_rebuilds_a_damaged_tile_file_from_the_archive(tmp_path, has_summary):
     summary, path, content = run_and_damage_tile_file(directory := tmp_path / "run", "true")
@@ -76,6 +94,7 @@ def test_extension_trains_on_without_the_lost_tiles_of_the_ground(tmp_path):
     tile_count = len(safetensors.numpy.load(content)["tile_ids"])
     assert extended["missing_tile_counts"] == {"ground": tile_count}
     assert f" {tile_count} missing tiles" in extended["reason"]
+    assert_tables_add_up(directory, extended)
     path.write_bytes(content)
     for extension in [], ["--set=training.horizon_s=35"]:  # Only the second logs the return.
         summary = run_json_command("resume", directory, "--check", *extension)
@@ -106,7 +125,7 @@ def test_resume_returns_lost_tiles_of_the_ground_from_a_satellite(tmp_path, obje
     assert summary["lost_tile_count"] == summary["returned_tile_count"] == count_tiles(ranges)
     report = run_json_command("check", directory, exit_status=1)
     assert [violation["code"] for violation in report["violations"]] == ["tensor-file-lost"]
-    run_command("report", directory)
+    assert_tables_add_up(directory, summary)
 
 
 def test_lost_best_version_leaves_only_its_test_accuracy_empty(tmp_path):

@@ -248,6 +248,12 @@ def _add_tile_costs(run: RunData, coverage: _FaultCoverage, table: _CostTable) -
         table.add_shares(weights / weights.sum(), **costs)
     elif run.faults:  # The epochs after the target only polled, as they also do without faults.
         table.add_costs(coverage.is_affecting[:, -1], **costs)
+    table.add_costs(
+        np.zeros(len(run.faults), bool),  # No scheduled fault damages the files of the ground.
+        lost_tile_count=run.ground_tiles.lost_tile_count,
+        returned_tile_count=run.ground_tiles.returned_tile_count,
+        missing_tile_count=run.ground_tiles.missing_tile_count,
+    )
 
 
 def _format_target(run: RunData, fault: ScheduledFault) -> str:

@@ -17,7 +17,11 @@ from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.run_files import read_contacts, read_world
 from orbital_rebalancer.results.account.energy_account import compute_failed_energy
 from orbital_rebalancer.results.account.run_account import ACCOUNT_KEYS, RunAccount
-from orbital_rebalancer.results.account.tile_account import TileFlows, compute_tile_flows
+from orbital_rebalancer.results.account.tile_account import (
+    GroundTiles,
+    TileFlows,
+    compute_tile_flows,
+)
 from orbital_rebalancer.results.account.time_account import Period
 from orbital_rebalancer.results.batteries import BatterySeries
 from orbital_rebalancer.results.epoch_costs import find_emptied_satellites, find_missed_updates
@@ -99,6 +103,7 @@ class RunData:
     """The ground's tiles by class, after the last commit."""
     tiles: TileFlows
     """Including the epochs after the result."""
+    ground_tiles: GroundTiles
     missing_counts: IntArray
     later_lost_tile_counts: IntArray
     """The losses that each satellite first reported after the last of epochs, or never."""
@@ -172,6 +177,7 @@ def read_run(directory: RunDirectory) -> RunData:
         final_counts=ownership.counts[0],
         ground_counts=ownership.ground_counts,
         tiles=tiles,
+        ground_tiles=account.tiles.compute_ground_totals(log_summary.final.ownership, ownership),
         missing_counts=ownership.counts[1].sum(axis=1),
         later_lost_tile_counts=tiles.lost_tile_count - sum(row.lost_tile_counts for row in epochs),
         restoration_wh=account.energy.restoration_hop_wh + account.energy.restoration_epoch_wh,

@@ -236,7 +236,7 @@ def _describe_lost_tiles(run: RunData) -> str:
         f"Of {format_count(summary['lost_tile_count'], 'lost tile')}, "
         f"{summary['returned_tile_count']:,} returned from intact copies, "
         f"{summary['restored_tile_count']:,} were restored from the ground and "
-        f"{run.missing_counts.sum():,} are missing."
+        f"{run.missing_counts.sum() + run.ground_tiles.missing_tile_count:,} are missing."
     )
 
 

@@ -65,12 +65,12 @@ def build_label_table(run: RunData) -> ReportTable:
 
 
 def build_tile_table(run: RunData) -> ReportTable:
-    """Return each satellite's account of its tiles, and the ground's if it owns any."""
+    """Return each satellite's account of its tiles, and the ground's if it has received any."""
     columns = run.initial_counts.sum(1), *run.tiles, run.missing_counts, run.final_counts.sum(1)
     names = "initial_tile_count", *TileFlows._fields, "missing_tile_count", "final_tile_count"
     rows = list(zip(run.node_names, *(column.tolist() for column in columns), strict=False))
-    if count := int(run.ground_counts.sum()):
-        values = {"received_tile_count": count, "final_tile_count": count}
+    if run.ground_tiles.received_tile_count:
+        values = run.ground_tiles._asdict()
         rows.append((GROUND_NAME, *(values.get(name, 0) for name in names)))
     return build_table("tiles", ("satellite", *names), rows)
 

@@ -327,6 +327,12 @@ HOST_ZERO_ROWS = {
         RESUME,
         Reopen(None, polls_satellites=False),
     ),
+    "tiles of a job that was finished early are verified": (
+        replace(build_host(0, 10, "stopped"), lacks_tiles=True, needs_inventories=True),
+        build_log(10, "stopped"),
+        RESUME,
+        Reopen(None, polls_satellites=False),
+    ),
     "models are fetched": (
         replace(HORIZON_ZERO, lacks_models=True),
         FINISHED,

@@ -299,8 +299,7 @@ def _find_reopening(position: Position, head: LogHead, command: Command) -> Reop
     is_repairable = position.is_published or position.lacks_models
     if head.outcome == "reached" and position.lacks_tiles and is_repairable:
         return Reopen(_select_limits(position, head, command))
-    lacks_files = position.lacks_models or position.needs_inventories
-    if lacks_files and not (position.is_published and head.outcome == "stopped"):
+    if position.lacks_models or position.needs_inventories:
         return Reopen(None, polls_satellites=False)
     return None
 

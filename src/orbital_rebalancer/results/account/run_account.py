@@ -241,8 +241,7 @@ class RunAccount:
         """Return the values of ACCOUNT_KEYS. The arguments are those of compute_totals."""
         reader, energy = self._reader, self.energy_balance
         tiles = self.tiles.compute_totals(logged, verified)
-        lost_ground_count = self.tiles.count_ground_losses(logged, verified)
-        returned_ground_count = lost_ground_count - verified.missing_ground_count
+        ground = self.tiles.compute_ground_totals(logged, verified)
         is_abandoned = [row.is_abandoned for row in self.uncommitted_epochs if row.has_round]
         return {
             "mission_time_s": self.mission_time_s,
@@ -260,8 +259,9 @@ class RunAccount:
             "moved_after_first_round_tile_count": self._moved_after_first_round_tile_count,
             "moved_bits": self._tile_hop_count * 8.0 * reader.scenario.data.tile_bytes,
             "ground_tile_count": int(logged.ground_counts.sum()) + logged.missing_ground_count,
-            "lost_tile_count": int(tiles.lost_tile_count.sum()) + lost_ground_count,
-            "returned_tile_count": int(tiles.returned_tile_count.sum()) + returned_ground_count,
+            "lost_tile_count": int(tiles.lost_tile_count.sum()) + ground.lost_tile_count,
+            "returned_tile_count": int(tiles.returned_tile_count.sum())
+            + ground.returned_tile_count,
             "restored_tile_count": int(tiles.restored_tile_count.sum()),
             "restoration_s": self._restoration_s,
             "restoration_energy_wh": self.energy.restoration_epoch_wh,

@@ -1,6 +1,6 @@
 """Follows each satellite's tiles through moves, losses, returns and restorations.
 
-The ground's losses are only counted. Invariants, for every satellite:
+Invariants, for every satellite and for the ground:
     lost = returned + restored + missing
     final = initial - sent + received - lost + restored + regained
 """
@@ -32,6 +32,17 @@ class TileFlows(NamedTuple):
     """The lost tiles that the ground uplinked."""
     regained_tile_count: IntArray
     """The returned tiles, counted for the satellite that had the copy."""
+
+
+class GroundTiles(NamedTuple):
+    """The ground's totals. It starts without tiles and sends none. See TileFlows."""
+
+    received_tile_count: int = 0
+    lost_tile_count: int = 0
+    returned_tile_count: int = 0
+    regained_tile_count: int = 0
+    missing_tile_count: int = 0
+    final_tile_count: int = 0
 
 
 def compute_tile_flows(epoch: LoggedEpoch) -> TileFlows:
@@ -83,14 +94,24 @@ class TileAccount:
         rows = commit.lost[commit.lost["satellite"] == self._flows.shape[1]]
         self._logged_ground_loss_count += int((rows["stop"] - rows["first"]).sum())
 
-    def count_ground_losses(self, logged: Ownership, verified: Ownership) -> int:
-        """Count the tiles that the ground has lost. The arguments are those of compute_totals."""
+    def compute_ground_totals(self, logged: Ownership, verified: Ownership) -> GroundTiles:
+        """The arguments are those of compute_totals."""
         logged_missing, verified_missing = (
             list_intervals(item, item.is_missing & (item.owners == item.satellite_count))
             for item in (logged, verified)
         )
-        unlogged_count = count_tiles(subtract_ranges(verified_missing, logged_missing))
-        return self._logged_ground_loss_count + unlogged_count
+        lost_count = self._logged_ground_loss_count
+        lost_count += count_tiles(subtract_ranges(verified_missing, logged_missing))
+        flows, final_count = TileFlows(*self._flows), int(verified.ground_counts.sum())
+        received_count = int((flows.sent_tile_count - flows.received_tile_count).sum())
+        return GroundTiles(
+            received_tile_count=received_count,
+            lost_tile_count=lost_count,
+            returned_tile_count=lost_count - verified.missing_ground_count,
+            regained_tile_count=final_count - received_count + lost_count,
+            missing_tile_count=verified.missing_ground_count,
+            final_tile_count=final_count,
+        )
 
     def compute_totals(self, logged: Ownership, verified: Ownership) -> TileFlows:
         """Return the flows of the whole run.
