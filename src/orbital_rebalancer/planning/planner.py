@@ -76,7 +76,10 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_training_speed,
 )
 from orbital_rebalancer.planning.search.cost_model import count_distinct_tiles, select_trainers
-from orbital_rebalancer.planning.search.horizon_accuracy import estimate_horizon_accuracy
+from orbital_rebalancer.planning.search.horizon_accuracy import (
+    HORIZON_RATIO,
+    estimate_horizon_accuracy,
+)
 from orbital_rebalancer.planning.search.review import review_decision
 from orbital_rebalancer.planning.search.stragglers import find_omitted_classes
 from orbital_rebalancer.planning.search.strategy import Strategy
@@ -153,17 +156,19 @@ class Planner:
         class_names: Sequence[str],
         profile: JobProfile,
         omits_frozen: bool = False,
-        get_horizon_accuracy: Callable[[], float | None] | None = None,
+        get_reachable_accuracy: Callable[[], float | None] | None = None,
     ) -> None:
-        """The planners that one job derives from its first share its get_horizon_accuracy."""
-        self.get_horizon_accuracy = get_horizon_accuracy or cache(self._estimate_horizon_accuracy)
+        """The planners that one job derives from its first share its get_reachable_accuracy."""
+        self._get_reachable_accuracy = get_reachable_accuracy or cache(
+            self._estimate_horizon_accuracy
+        )
         self._planner_without_budget: Planner | None = None
         self.scenario, self._training, self.world = scenario, scenario.training, world
         arguments = scenario, world, label_counts, class_names, profile
         self.strategy = Strategy(*arguments, omits_frozen, self.get_horizon_accuracy)
         sends_frozen = bool(profile.layout.frozen) and not self.strategy.omits_frozen
         self._planner_without_frozen = (
-            Planner(*arguments, True, self.get_horizon_accuracy) if sends_frozen else None
+            Planner(*arguments, True, self._get_reachable_accuracy) if sends_frozen else None
         )
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
         self._label_counts, self.class_names, self.profile = label_counts, class_names, profile
@@ -178,23 +183,38 @@ class Planner:
         return Planner(scenario, self.world, *labels, self.profile)
 
     def _build_without_budget(
-        self, scenario: Scenario, get_horizon_accuracy: Callable[[], float | None]
+        self, scenario: Scenario, get_reachable_accuracy: Callable[[], float | None]
     ) -> "Planner":
         scenario = replace(scenario, training=replace(scenario.training, energy_budget_wh=None))
         labels = self._label_counts, self.class_names
-        return Planner(scenario, self.world, *labels, self.profile, False, get_horizon_accuracy)
+        return Planner(scenario, self.world, *labels, self.profile, False, get_reachable_accuracy)
 
     def get_planner_without_budget(self) -> "Planner":
         """Return the planner of the same job without training.energy_budget_wh."""
         if self._planner_without_budget is None:
-            arguments = self.scenario, self.get_horizon_accuracy
+            arguments = self.scenario, self._get_reachable_accuracy
             self._planner_without_budget = self._build_without_budget(*arguments)
         return self._planner_without_budget
 
-    def _estimate_horizon_accuracy(self) -> float | None:
-        """The result depends on neither the policy nor the budget. It is None with a target."""
-        if not self._training.has_fixed_duration:
+    def get_horizon_accuracy(self) -> float | None:
+        """Return the accuracy that a job with a fixed duration is planned for, or else None."""
+        return self._get_reachable_accuracy() if self._training.has_fixed_duration else None
+
+    def _find_interim_accuracy(self, state: PlannerState) -> float | None:
+        """Return the accuracy to size the rounds for, if the target is far beyond the horizon.
+
+        The rounds that would reach that target soonest are so large that few fit in the horizon.
+        """
+        training, decision = self._training, state.decision
+        end_s = (decision.search_s or 0.0) + min(decision.ideal_s, decision.outcome.time_s)
+        if training.has_fixed_duration or end_s <= HORIZON_RATIO * training.horizon_s:
             return None
+        if training.samples_per_round != "auto" or not (accuracy := self._get_reachable_accuracy()):
+            return None
+        return accuracy if accuracy < get_effective_target(training) else None
+
+    def _estimate_horizon_accuracy(self) -> float | None:
+        """The result depends on neither the policy nor the budget."""
         scenario = replace(self.scenario, planner=replace(self.scenario.planner, policy="none"))
         return estimate_horizon_accuracy(self._build_without_budget(scenario, lambda: None))
 
@@ -272,7 +292,7 @@ class Planner:
             profile = replace(profile, regions=regions.replace_counts(counts))
         labels = snapshot.captures.label_counts, self.class_names
         return Planner(
-            self.scenario, self.world, *labels, profile, False, self.get_horizon_accuracy
+            self.scenario, self.world, *labels, profile, False, self._get_reachable_accuracy
         )
 
     def start_epoch(self, snapshot: PlannerInput) -> PlannerState:
@@ -796,7 +816,9 @@ class Planner:
             )
             predictor = bind_held_counts(predictor, distinct_counts, state.overrun, progress)
             if draft := draft_round(
-                RoundModel(scenario, self.world, predictor, budget),
+                RoundModel(
+                    scenario, self.world, predictor, budget, self._find_interim_accuracy(state)
+                ),
                 replace(snapshot, held_counts=held_counts),
                 demand._replace(is_direct=is_direct, needs_most_tiles=needs_most_tiles),
                 round_s if training.min_participation == "auto" else state.round_s,

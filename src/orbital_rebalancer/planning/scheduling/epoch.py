@@ -37,7 +37,7 @@ from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
 from orbital_rebalancer.planning.scheduling.standbys import reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S, get_max_wait
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.predictor import Predictor, bind_target
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
@@ -134,6 +134,8 @@ class RoundModel(NamedTuple):
     world: World
     predictor: Predictor
     budget: BatteryAllocation
+    interim_accuracy: float | None = None
+    """If set, the deadline suits this accuracy. The predicted rounds still lead to the target."""
 
 
 def draft_round(
@@ -177,7 +179,8 @@ def _search_round(
 
     They are drained after the reserves of a lease, which snapshot does not show.
     """
-    scenario, world, predictor, budget = model
+    scenario, world, predictor, budget, interim_accuracy = model
+    sizing_predictor = bind_target(predictor, interim_accuracy)
     training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
     previous_s = min(previous_s, training.horizon_s)  # Later contacts are slow to generate.
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
@@ -196,7 +199,7 @@ def _search_round(
     demand = demand if is_auto else demand._replace(end_s=math.inf)
 
     def build_draft(search: ForestSearch) -> RoundDraft | None:
-        builder = CandidateBuilder(training, predictor, reserved_wh, search, budget, demand)
+        builder = CandidateBuilder(training, sizing_predictor, reserved_wh, search, budget, demand)
         if (candidate := choose_candidate(builder, previous_s)) and is_auto:
             rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
             samples = builder.compute_samples(candidate.sample_totals)
@@ -205,6 +208,9 @@ def _search_round(
                 samples *= select_nearest_trainers(predictor, builder, candidate, samples)[:, None]
             eligible, rounds = choose_participants(predictor, samples, rng)
             candidate = candidate._replace(eligible=eligible, predicted_rounds=rounds)
+        elif candidate and interim_accuracy:
+            rounds = predictor.predict_rounds(builder.compute_samples(candidate.sample_totals))
+            candidate = candidate._replace(predicted_rounds=rounds)
         return _build_draft(builder, candidate) if candidate else None
 
     for wait_s in waits_s:

@@ -1,8 +1,7 @@
-"""An open bug in the rounds of a job whose target is far out of reach."""
+"""The rounds of a job whose target is far out of reach."""
 
 import numpy as np
 import pytest
-from support.known_issues import mark_known_issue
 from support.table_jobs import run_scenario
 
 pytestmark = pytest.mark.processes
@@ -31,7 +30,6 @@ def write_stripes(path):
     np.savez(path, images=np.clip(images, 0, 255).astype(np.uint8), labels=labels)
 
 
-@mark_known_issue("the rounds are sized for the target, so only a few fit before the horizon")
 def test_distant_target_does_not_lower_the_accuracy_at_the_horizon(tmp_path):
     """With a target of 0.7, the same job reaches that after 481 s and 223 rounds."""
     pytest.importorskip("torch")
