@@ -187,16 +187,15 @@ class ProgressOracle:
             counts = {node: working.count_cycles(node, *arguments) for node in sorted(trainers)}
             if not any(counts.values()):
                 continue
-            # A step of FedBuff waits for step_size satellites, if so many have a pass. The ground
-            # learns only during a pass that a satellite has failed.
-            awaited_counts = [
-                counts[node] if working.has_pass(node) else planned.count_cycles(node, *arguments)
-                for node in counts
-                if step_size > 1 and planned.has_pass(node)
-            ]
             trainer = max(counts, key=counts.__getitem__)
-            count = min([counts[trainer], *heapq.nlargest(step_size, awaited_counts)])
-            yield Stall(count, *interval_s, trainer, satellite)
+            step_counts = [counts[trainer]]
+            if step_size > 1:  # A step of FedBuff waits for the slowest satellite that it needs.
+                working_nodes = set(filter(working.has_pass, counts))
+                step_counts = heapq.nlargest(step_size, map(counts.__getitem__, working_nodes))
+                if len(step_counts) < step_size:  # Only a pass shows that the others have failed.
+                    failed_nodes = filter(planned.has_pass, counts.keys() - working_nodes)
+                    step_counts += (planned.count_cycles(node, *arguments) for node in failed_nodes)
+            yield Stall(min(step_counts), *interval_s, trainer, satellite)
 
     @staticmethod
     def _exclude_leader_waits(

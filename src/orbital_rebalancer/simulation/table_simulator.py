@@ -32,10 +32,13 @@ _COMMON: dict[str, Any] = {
     "training.min_participation": "auto",
     "training.samples_per_round": 16,
     "training.stop_on_plateau": False,
-    "training.target_accuracy": 0.8,
+    "training.target_accuracy": 0.6,
     "training.tiles_per_s": 0.4,
 }
-"""A round takes 40 s, and model_bytes take 8 s on a ground link."""
+"""A round takes 40 s, and model_bytes take 8 s on a ground link.
+
+The predictor expects each group's own tiles to support the target, so no round is useless.
+"""
 _ORBIT = {"training.aggregator": "orbit"}
 _FEDBUFF = {"training.algorithm": "fedbuff", "training.batch_size": 8, "training.tiles_per_s": 1}
 MODE_OVERRIDES: tuple[dict[str, Any], ...] = (
