@@ -76,6 +76,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
     follows_rescue: bool = False
     """Whether leader has just started from the last version, with an empty optimizer."""
+    needs_rescuer: bool = False
+    """Whether the ground only asks who should replace a silent leader."""
     has_kept_model: bool = False
     """Whether satellites keep the newest version, so that a lease needs no uplink of it."""
     unrestorable_counts: IntArray | None = None

@@ -51,11 +51,14 @@ MODE_OVERRIDES: tuple[dict[str, Any], ...] = (
 )
 
 
+Row = tuple[str | float, ...]
+
+
 class TableCase(NamedTuple):
     """The rows of constellation.contacts and faults.schedule, and the other settings."""
 
-    contact_rows: list[str]
-    fault_rows: list[str]
+    contact_rows: list[Row]
+    fault_rows: list[Row]
     overrides: dict[str, Any]
 
 
@@ -94,10 +97,10 @@ def _draw_links(rng: Random) -> dict[tuple[str, str], tuple[list[tuple[int, int]
     return links
 
 
-def _draw_fault_row(rng: Random, pairs: list[tuple[str, str]], has_leader: bool) -> str:
+def _draw_fault_row(rng: Random, pairs: list[tuple[str, str]], has_leader: bool) -> Row:
     pair, factor = rng.choice(pairs), rng.choice([0.05, 0.3])
     station_pair = rng.choice([pair for pair in pairs if pair[0].startswith("gs")])
-    templates = [
+    templates: list[Row] = [
         ("crash", pair[1], ""),
         ("crash", rng.choice(station_pair), ""),
         ("link_drop", ";".join(rng.choice([pair, station_pair])), ""),
@@ -108,14 +111,14 @@ def _draw_fault_row(rng: Random, pairs: list[tuple[str, str]], has_leader: bool)
         templates += [("crash", "leader", ""), ("crash", "leader;standbys", "")] * 2
     kind, target, factor_cell = rng.choice(templates)
     duration_s = rng.choice([3, 100, 300, TABLE_END_S, TABLE_END_S])
-    return f"{rng.randrange(LAST_FAULT_S)},{kind},{target},{duration_s},{factor_cell}"
+    return rng.randrange(LAST_FAULT_S), kind, target, duration_s, factor_cell
 
 
 def draw_table_case(seed: int) -> TableCase:
     rng, overrides = Random(seed), MODE_OVERRIDES[seed % len(MODE_OVERRIDES)]
     links = _draw_links(rng)
-    contact_rows = [
-        f"{source},{target},{start_s},{end_s},{rate_bps}"
+    contact_rows: list[Row] = [
+        (source, target, start_s, end_s, rate_bps)
         for (source, target), (windows, rate_bps) in links.items()
         for start_s, end_s in windows
     ]
@@ -128,11 +131,11 @@ def build_table_cluster(case: TableCase) -> InProcessCluster:
     """The accuracy stays below the target, and the wall clock stands still."""
     with TemporaryDirectory() as directory:
         contacts_path, faults_path = Path(directory, "contacts.csv"), Path(directory, "faults.csv")
-        header = "source,target,start_s,end_s,rate_bps"
-        contacts_path.write_text("\n".join([header, *case.contact_rows]))
-        faults_path.write_text(
-            "\n".join(["time_s,kind,target,duration_s,factor", *case.fault_rows])
-        )
+        for path, header, rows in (
+            (contacts_path, "source,target,start_s,end_s,rate_bps", case.contact_rows),
+            (faults_path, "time_s,kind,target,duration_s,factor", case.fault_rows),
+        ):
+            path.write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]))
         settings = _COMMON | case.overrides | {"constellation.contacts": str(contacts_path)}
         job = build_custom_job(settings)
         faults = read_faults(faults_path, job.world.node_names, job.world.satellite_count)

@@ -20,6 +20,8 @@ UPLINK_SPAN_RATIO = 4
 """A Grant is prompt if its model's uplink takes at most this multiple of Isolation.probe_s."""
 MAX_DEFERRAL_S = 600.0
 """A leader that lacks classes defers the return for this long if a Grant would not be prompt."""
+MAX_RESCUE_WAIT_S = 2 * FIRST_TIMEOUT_S
+"""After a shorter wait for the best group, a rescuer elsewhere would hardly have led."""
 MIN_PROBE_EPOCH_COUNT = 4
 """The parent of a probe rotates, so some probes use the failed links."""
 
@@ -61,10 +63,10 @@ def _select_best_component(world: World, snapshot: PlannerInput, is_member: Bool
 
 
 def _compute_uplink_bits(
-    world: World, snapshot: PlannerInput, probe_s: float, groups: list[BoolArray]
+    world: World, snapshot: PlannerInput, delay_s: float, probe_s: float, groups: list[BoolArray]
 ) -> float:
-    """Return the smallest uplink capacity among groups for a prompt Grant after probe_s."""
-    later = replace(snapshot, time_s=min(snapshot.time_s + probe_s, world.contacts.end_s))
+    """Return the smallest uplink capacity among groups for a prompt Grant after delay_s."""
+    later = replace(snapshot, time_s=min(snapshot.time_s + delay_s, world.contacts.end_s))
     span_s, slot_count = UPLINK_SPAN_RATIO * probe_s, UPLINK_SPAN_RATIO * SLOT_COUNT
     timeline = build_timeline(world, later, span_s, slot_count, is_lasting=True)
     bits = np.diff(timeline.bounds_s) @ timeline.uplink_bps
@@ -140,7 +142,7 @@ def review_isolation(
     is_target = _select_best_component(world, snapshot, is_unreachable)
     groups = [is_connected, is_target]
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
-    is_prompt = _compute_uplink_bits(world, without_suspects, span_s, groups) >= model_bits
+    is_prompt = _compute_uplink_bits(world, without_suspects, span_s, span_s, groups) >= model_bits
     is_overdue = other_rank[0] > own_rank[0] and time_s >= last.first_review_s + MAX_DEFERRAL_S
     has_downlink = actual.downlink_bps[:, is_connected].any()
     has_uplink = nominal.uplink_bps[1:, is_target].any()
@@ -152,6 +154,19 @@ def review_isolation(
     return replace(last, connected=connected, unreachable=unreachable, probe_s=span_s)
 
 
+def select_prompt_rescuers(world: World, snapshot: PlannerInput) -> BoolArray:
+    """Return the groups that have all classes, and a station within MAX_RESCUE_WAIT_S.
+
+    Such a rescuer trains while a better group has no pass. review_isolation then returns its lease.
+    """
+    timeline = build_timeline(world, snapshot, MAX_RESCUE_WAIT_S, SLOT_COUNT)
+    has_class = (snapshot.held_counts > 0) & ~snapshot.silent[:, None]
+    is_prompt = timeline.compute_ground_rates() > 0
+    for holders in has_class.T[has_class.any(0)]:
+        is_prompt &= timeline.sum_components(np.broadcast_to(holders, is_prompt.shape)) > 0
+    return np.asarray(is_prompt.any(0) & ~snapshot.silent)
+
+
 def start_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:
     """Return the state on the ground, which probes for probe_s after the lease has returned."""
     if last.unreachable and last.probe_end_s == math.inf:
@@ -160,11 +175,22 @@ def start_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:
     return last
 
 
-def select_candidates(snapshot: PlannerInput, isolation: Isolation) -> BoolArray:
-    """Return which satellites the ground may grant the lease. With none, it goes on probing."""
+def end_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:
+    """Return the state once the ground has a holder. The search for a rescuer awaits no probe."""
+    if last.probe_end_s == math.inf:
+        return last
+    return replace(last, probe_end_s=min(last.probe_end_s, snapshot.time_s), probe_end_epoch=0)
+
+
+def select_candidates(world: World, snapshot: PlannerInput, isolation: Isolation) -> BoolArray:
+    """Return which satellites the ground may grant the lease. With none, it goes on probing.
+
+    The group that the leader could not reach is preferred only while it has a prompt uplink.
+    """
     is_candidate = _build_mask(snapshot, isolation.unreachable) & ~snapshot.silent
     former_rank = _rank_group(snapshot, _build_mask(snapshot, isolation.connected))
-    if isolation.unreachable and _rank_group(snapshot, is_candidate) > former_rank:
+    is_better = isolation.unreachable and _rank_group(snapshot, is_candidate) > former_rank
+    if is_better and _compute_uplink_bits(world, snapshot, 0.0, isolation.probe_s, [is_candidate]):
         return is_candidate
     is_probing = snapshot.time_s < isolation.probe_end_s < math.inf
     is_probing |= snapshot.epoch < isolation.probe_end_epoch

@@ -1,7 +1,7 @@
 """Grants the lease, and moves it along the leader's path."""
 
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -12,8 +12,11 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leadership.bundle_routing import find_last_departures_s
 from orbital_rebalancer.planning.leadership.isolation import (
+    MAX_RESCUE_WAIT_S,
+    end_probing,
     review_isolation,
     select_candidates,
+    select_prompt_rescuers,
     start_probing,
 )
 from orbital_rebalancer.planning.leadership.leader_path import (
@@ -141,18 +144,35 @@ class LeaderPlanner:
     ) -> LeaderPath:
         """Return the next path. After a leader was isolated, it starts in the other group."""
         isolation = path.isolation or Isolation()
+        renew_path = partial(
+            self.renew_path,
+            predictor=predictor,
+            demand=demand,
+            remaining_progress=remaining_progress,
+        )
         if snapshot.leader is None:
             isolation = start_probing(snapshot, isolation)
-            is_candidate = select_candidates(snapshot, isolation)
-            snapshot = msgspec.structs.replace(snapshot, silent=snapshot.silent | ~is_candidate)
-        elif not path.carried_tile_count:  # Carried tiles supply the absent classes.
-            model_bits = 8 * self._scenario.training.model_bytes
-            isolation = review_isolation(self.world, snapshot, isolation, model_bits)
-        if snapshot.leader is not None and isolation.unreachable:
-            starts_s, leaders = (snapshot.time_s,), (snapshot.leader,)
-            path = LeaderPath(starts_s, leaders, slot_s=path.slot_s, rules=path.rules)
+            is_silent = snapshot.silent | ~select_candidates(self.world, snapshot, isolation)
+            path = renew_path(msgspec.structs.replace(snapshot, silent=is_silent), path)
+            is_late = path.leaders and path.starts_s[0] > snapshot.time_s + MAX_RESCUE_WAIT_S
+            if snapshot.needs_rescuer and is_late:
+                is_silent = ~select_prompt_rescuers(self.world, snapshot)
+                expired = msgspec.structs.replace(path, expiry_s=0.0)
+                if not is_silent.all():
+                    sooner = renew_path(
+                        msgspec.structs.replace(snapshot, silent=is_silent), expired
+                    )
+                    path = sooner if sooner.leaders else path
+            isolation = end_probing(snapshot, isolation) if path.leaders else isolation
         else:
-            path = self.renew_path(snapshot, path, predictor, demand, remaining_progress)
+            if not path.carried_tile_count:  # Carried tiles supply the absent classes.
+                model_bits = 8 * self._scenario.training.model_bytes
+                isolation = review_isolation(self.world, snapshot, isolation, model_bits)
+            if isolation.unreachable:
+                starts_s, leaders = (snapshot.time_s,), (snapshot.leader,)
+                path = LeaderPath(starts_s, leaders, slot_s=path.slot_s, rules=path.rules)
+            else:
+                path = renew_path(snapshot, path)
         is_default = isolation == Isolation()
         return msgspec.structs.replace(path, isolation=msgspec.UNSET if is_default else isolation)
 

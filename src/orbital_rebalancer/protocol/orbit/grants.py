@@ -132,8 +132,9 @@ class GrantSender:
             silent=committed.silent | is_suspect,
             suspects=committed.suspects | is_suspect,
         )
+        has_kept_model = bool(self.list_checkpoint_holders())
         snapshot = replace(
-            present.build_snapshot(), has_kept_model=bool(self.list_checkpoint_holders())
+            present.build_snapshot(), has_kept_model=has_kept_model, needs_rescuer=True
         )
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         return result
