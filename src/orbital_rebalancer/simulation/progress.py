@@ -27,8 +27,6 @@ MAX_CYCLE_COUNT = 15
 
 These are its missed report, a probe, the Grant, the model and a round. Three nodes may have failed.
 """
-_LINK_FAULT_KINDS = (*PROCESS_FAULT_KINDS, "partition", "link_drop", "slow_link")
-"""The oracle applies these to the contact plan. It expects nothing during any other fault."""
 
 
 class Stall(NamedTuple):
@@ -50,6 +48,13 @@ class _Snapshot(NamedTuple):
     leaders: frozenset[int]
     """The newest leader in orbit of each fork that the ground can still commit."""
     is_training: bool
+
+
+def _is_modelled(fault: Fault) -> bool:
+    """Whether fault only changes the contacts. Nothing is expected during any other."""
+    if fault.kind in PROCESS_FAULT_KINDS:
+        return not fault.includes_coordinator
+    return fault.kind in ("partition", "link_drop", "slow_link")
 
 
 def _find_leaders(resolver: ChainResolver, log: GroundLog) -> frozenset[int]:
@@ -167,9 +172,7 @@ class ProgressOracle:
         first = bisect_right(self._snapshots, start_s, key=lambda item: item.time_s) - 1
         snapshots = [item for item in self._snapshots[first:] if item.time_s <= end_s]
         committed = snapshots[0].committed
-        if not snapshots[0].is_training or any(
-            fault.kind not in _LINK_FAULT_KINDS or fault.includes_coordinator for fault in faults
-        ):
+        if not snapshots[0].is_training or not all(map(_is_modelled, faults)):
             return
         trainers = set.intersection(*(_find_owners(item.committed) for item in snapshots))
         trainers &= trainers if satellite is None else {satellite} - _find_buffered(committed)
