@@ -54,7 +54,8 @@ def take_stride(
     leader is drained. Return None if it already is, since it may then transfer the leadership.
     state is updated.
     """
-    world, start_s, path = planner.world, snapshot.time_s, state.path
+    world, start_s = planner.world, snapshot.time_s
+    path = _omit_refused_transfers(planner, snapshot, state.path, start_s + stride_s)
     snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
     snapshot = replace(snapshot, open_transfers=OpenTransfers())
     state.adopted_flows = state.pending_flows = None
@@ -129,6 +130,20 @@ def take_stride(
         move_reason=state.decision.reason if len(transfers) else None,
     )
     return Step(schedule, end, count, draft.sample_totals)
+
+
+def _omit_refused_transfers(
+    planner: EpochScheduler, snapshot: PlannerInput, path: LeaderPath, end_s: float
+) -> LeaderPath:
+    """Return path, but with only snapshot.leader if that would refuse a transfer due by end_s."""
+    if snapshot.leader is None:
+        return path
+    due_s, successor = path.get_next_leadership_transfer(snapshot.leader, snapshot.time_s)
+    deadline_s = max(due_s, snapshot.time_s, path.ready_s)
+    choose_successor = planner.strategy.leaders.choose_successor
+    if due_s > end_s or choose_successor(snapshot, path, deadline_s, 0.0) == successor:
+        return path
+    return replace(path, starts_s=(snapshot.time_s,), leaders=(snapshot.leader,))
 
 
 def _list_leaders(snapshot: PlannerInput, path: LeaderPath, end_s: float) -> list[int | None]:
