@@ -101,15 +101,16 @@ def test_move_starts_although_the_rounds_of_a_fast_leader_reach_no_sender():
     assert find_first_epoch(planner, planner.build_initial_snapshot(), has_transfers, 15)
 
 
-def test_full_first_moves_soon_after_the_storage_is_free_again():
-    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), FULL_FIRST)
+@pytest.mark.parametrize("planning_s", [1, 10])
+def test_full_first_moves_as_soon_as_the_storage_is_free_again(planning_s):
+    overrides = FULL_FIRST | {"planner.planning_s": planning_s}
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), overrides)
     planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
     snapshot = planner.build_initial_snapshot()
     while snapshot.time_s < 250:
         snapshot = replace(snapshot, retained_counts=np.full(2, 20))
         snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
-    snapshot = replace(snapshot, retained_counts=None)
-    assert find_first_epoch(planner, snapshot, has_transfers, snapshot.time_s + 100)
+    assert has_transfers(planner.schedule_epoch(replace(snapshot, retained_counts=None)))
 
 
 @pytest.mark.parametrize("obstacle", ["lost tiles", "full stores"])

@@ -317,6 +317,7 @@ class Planner:
                 raise
             state = replace(decode_state(snapshot), adopted_flows=None, pending_flows=None)
             state.next_solve_s = max(state.next_solve_s, error.transfer_deadline_s)
+            state.backoff_count = 0.0  # This pause is no backoff, and must not yield.
         return self._schedule_within_budget(replace(snapshot, planner_state=state.to_bytes()))
 
     def _schedule_within_budget(self, snapshot: PlannerInput) -> Schedule:
@@ -602,11 +603,14 @@ class Planner:
         """Draft the epoch. If it waits for a solve, draft it again from the snapshot after that."""
         state.is_training |= self.scenario.planner.policy != "full-first"
         draft, plan = self._draft_epoch(snapshot, state)
-        is_due = draft.forest.deadline_s > state.next_solve_s
+        start_s = snapshot.time_s + self.strategy.charge_planning(snapshot.leader is not None)
+        is_due, end_s = snapshot.time_s >= state.next_solve_s, draft.forest.deadline_s
+        if state.backoff_count and state.next_solve_s < math.inf:
+            # A backoff yields if it ends in this epoch, or if the solve only replaces a wait.
+            is_due |= end_s > state.next_solve_s or (not len(draft.training) and start_s <= end_s)
         is_busy = state.adopted_flows or state.pending_flows or not is_due
         flows = None
         if not is_busy and len(draft.hops) and self._can_block(snapshot, draft):
-            start_s = snapshot.time_s + self.strategy.charge_planning(snapshot.leader is not None)
             flows = self.redistributor.solve(snapshot, state, draft, start_s)
         if not state.is_training and self._has_finished_moving(snapshot, state):
             state.is_training, state.adopted_flows, state.next_solve_s = True, None, math.inf
