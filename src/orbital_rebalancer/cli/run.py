@@ -35,7 +35,11 @@ from orbital_rebalancer.cli.output import (
 from orbital_rebalancer.cli.run_files import print_verdict
 from orbital_rebalancer.cli.user_code import isolate_user_code
 from orbital_rebalancer.results.class_recalls import list_recall_warnings
-from orbital_rebalancer.results.objective import has_fixed_duration, is_successful
+from orbital_rebalancer.results.objective import (
+    has_fixed_duration,
+    has_only_initial_model,
+    is_successful,
+)
 
 if TYPE_CHECKING:
     from orbital_rebalancer.jobs.inputs import Inputs
@@ -187,6 +191,12 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     if not is_successful(summary):
         goal = "horizon" if has_fixed_duration(summary) else "target"
         print_message(f"Stopped without reaching the {goal}: {summary['reason']}")
+        raise typer.Exit(EXIT_NOT_REACHED)
+    if has_only_initial_model(summary):
+        print_message(
+            "No model version reached the ground within training.horizon_s, so the result is the "
+            "initial model."
+        )
         raise typer.Exit(EXIT_NOT_REACHED)
     if missing_count := sum(summary["missing_tile_counts"].values()):
         advice = (

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import resource
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -31,9 +32,11 @@ from orbital_rebalancer.records.references import REFERENCE_BYTES
 from orbital_rebalancer.runtime.hosts.host import must_conserve_memory
 from orbital_rebalancer.runtime.processes.model_workers import count_model_workers
 from orbital_rebalancer.runtime.processes.satellite_process import MAX_PENDING_TILE_BYTES
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.storage.client_state import FULL_LOG_BYTES
 from orbital_rebalancer.storage.tile_store import COMPACTION_EPOCH_COUNT
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
-from orbital_rebalancer.training.client_round import ClientInput
+from orbital_rebalancer.training.client_round import ClientInput, ClientResult
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
 from orbital_rebalancer.training.models.network import Network
 from orbital_rebalancer.training.recipes import list_recipes
@@ -219,6 +222,9 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
         + min(round_count, 2 * COMPACTION_EPOCH_COUNT) * JOURNAL_BYTES_PER_SATELLITE_ROUND
     )
     recipes = _list_used_recipes(inputs, workload)
+    state_bytes = max(_measure_client_state_bytes(inputs, recipe) for recipe in recipes)
+    full_log_bytes = state_bytes * math.ceil(FULL_LOG_BYTES / max(state_bytes, 1))
+    satellite_byte_count += min(round_count * state_bytes, 2 * full_log_bytes)
     state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
         estimate_host_disk_bytes(inputs, workload)
@@ -383,10 +389,23 @@ def _count_tensor_bytes(inputs: Inputs, recipe: Recipe) -> int:
     )
 
 
-def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
-    """Return the peak memory of one update in a forked process. A model worker keeps that much."""
+def _measure_client_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the size of the task.state that a satellite keeps after a round."""
+    if recipe.algorithm != "scaffold" and not is_import_path(recipe.algorithm):
+        return 0
+
+    def measure_state() -> int:
+        with contextlib.suppress(DivergenceError):
+            state = _prepare_trial_update(inputs, recipe)().client_state
+            return sum(tensor.nbytes for tensor in state.values())
+        return 0
+
+    return call_in_worker(measure_state)
+
+
+def _prepare_trial_update(inputs: Inputs, recipe: Recipe) -> Callable[[], ClientResult]:
     model, validation = inputs.trainer.model, inputs.dataset.validation
-    rng, process = np.random.default_rng(0), psutil.Process()
+    rng = np.random.default_rng(0)
     sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
     indices = rng.integers(len(validation.labels), size=sample_count)
     tiles, labels = validation.tiles[indices], validation.labels[indices]
@@ -396,7 +415,13 @@ def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
             model.layout, initialize_state(inputs.trainer.initialize(0)), recipe, counts
         )
     )
-    initial_bytes = process.memory_info().rss
+    return partial(compute_update, model, recipe, broadcast, ClientInput(tiles, labels, rng, {}))
+
+
+def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the peak memory of one update in a forked process. A model worker keeps that much."""
+    run_update = _prepare_trial_update(inputs, recipe)
+    initial_bytes = psutil.Process().memory_info().rss
     with contextlib.suppress(DivergenceError):
-        compute_update(model, recipe, broadcast, ClientInput(tiles, labels, rng, {}))
+        run_update()
     return max(1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - initial_bytes, 0)
