@@ -105,7 +105,8 @@ def write_contact_plan(
         typer.Option("--format", help="csv, ion or hdtn. Default: by the file's suffix."),
     ] = None,
     until_s: Annotated[
-        float | None, typer.Option(help="End in mission time. Default: training.horizon_s.")
+        float | None,
+        typer.Option(help="End in mission time. Default: two orbits after training.horizon_s."),
     ] = None,
     assignments: SetOption = None,
     variants: VariantOption = None,
@@ -125,12 +126,14 @@ def write_contact_plan(
         scenario = original if original.training.horizon_s > end_s else scenario
 
     from orbital_rebalancer.constellation.contact_table import get_contact_format
-    from orbital_rebalancer.constellation.export import export_contacts
+    from orbital_rebalancer.constellation.export import export_contacts, get_export_limit_s
     from orbital_rebalancer.constellation.world import build_world
     from orbital_rebalancer.jobs.output_files import write_output
     from orbital_rebalancer.scenario.reference import format_value
 
     world = build_world(scenario)
+    if until_s is None:  # The planner looks beyond the horizon, as far as the batteries' model.
+        end_s = max(end_s, min(world.energy.end_s, get_export_limit_s(world)))
     format_name = file_format or get_contact_format(output)
     with write_output(output) as temporary_path, enter_stage("Computing and writing the contacts"):
         result = export_contacts(world, temporary_path, format_name, end_s)

@@ -36,14 +36,17 @@ class ExportResult(NamedTuple):
     notices: tuple[str, ...]
 
 
+def get_export_limit_s(world: World) -> float:
+    is_computed = world.contacts.is_computed
+    return MAX_EXPORT_SATELLITE_SECONDS / world.satellite_count if is_computed else math.inf
+
+
 def export_contacts(world: World, path: Path, format: str | None, until_s: float) -> ExportResult:
     """Write the contacts in [0, until_s]. If format is None, the suffix of path selects it."""
     format = format or get_contact_format(path)
     if format not in EXPORT_FORMATS:
         raise InputError(f"format = {format!r}: expected {', '.join(EXPORT_FORMATS)}.")
-    is_computed = world.contacts.is_computed
-    limit_s = MAX_EXPORT_SATELLITE_SECONDS / world.satellite_count if is_computed else math.inf
-    if not 0 < until_s <= limit_s:
+    if not 0 < until_s <= (limit_s := get_export_limit_s(world)):
         raise InputError(f"until_s = {until_s:g}: expected a time above 0 and up to {limit_s:g}.")
     indices = world.contacts.get_overlapping(0, until_s)
     rows = world.contacts.rows[indices]
