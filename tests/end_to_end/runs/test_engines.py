@@ -15,7 +15,7 @@ from support.launchers import (
     list_commits,
     write_faults,
 )
-from support.processes import wait_for_process_exits
+from support.processes import send_signals, wait_for_process_exits
 
 import orbital_rebalancer
 from orbital_rebalancer.base.engines import ENGINES
@@ -184,6 +184,15 @@ def test_stopped_run_resumes_to_the_same_result(
     summary = start_launcher(directory, "resume", directory).wait()
     assert (summary["engine"], summary["term_count"]) == ("in-process", 2)
     assert get_outcome(summary) == get_outcome(reference)
+
+
+def test_sigterm_that_reaches_the_engine_before_the_launcher_interrupts_the_run(start_engine):
+    launcher = start_engine("in-process", is_gated=True)
+    launcher.wait_for_middle_epoch()
+    send_signals(launcher.list_children(), signal.SIGTERM)
+    launcher.process.communicate()
+    assert launcher.process.returncode == 130, launcher.read_stderr()
+    assert "Traceback" not in launcher.read_stderr()
 
 
 def read_summary(launcher):

@@ -123,7 +123,8 @@ def run_in_process(
         timer = _StepTimer(child, step_counts)
         while not signals:
             if isinstance(message := _receive_message(child), StopRun):
-                return message
+                # A service manager signals each process, in any order.
+                return None if child.exit_code == -signal.SIGTERM else message
             if message is not None:
                 on_progress(msgspec.structs.replace(message.progress, launcher=process_key))
             elapsed_s = clock.measure_tick_s()
