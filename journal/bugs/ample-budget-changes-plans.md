@@ -54,7 +54,7 @@ The FedBuff test now also has a budget of 1.1 times the need.
 
 At first, a job with a target made every move that fitted. The independent test of that fix showed a job whose moves took 7.9 of 8 Wh, and which trained no round, although it reached its target with 5 Wh.
 That is worse than a changed result, so the quarter again applies to every job with a target (`test_fedbuff_with_a_target_keeps_energy_for_its_training`). A budget below four times the need can therefore still change such a job.
-That is open, and needs a predictor for FedBuff. The same test found that the forecast plans up to 4,000 epochs even after it has exceeded the budget: a run of 60 satellites took 27 s instead of 8 s.
+[A later fix](fedbuff-budget-limits-moves.md) narrows that. The same test found that the forecast plans up to 4,000 epochs even after it has exceeded the budget: a run of 60 satellites took 27 s instead of 8 s.
 
 The review also found two tests that the fix had loosened. The end of the forecast under half of the energy is again bounded, by 15,500 s ± 10% (it was 10,000 s ± 20%, before the rounds became frugal).
 The test of slow ground links again calls `select_first_decision`, with a budget that binds.

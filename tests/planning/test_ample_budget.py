@@ -5,9 +5,11 @@ from itertools import count
 import numpy as np
 import pytest
 from support.fedbuff_jobs import BUDGETED_MOVES
-from support.orbit_jobs import list_records
+from support.orbit_jobs import list_records, wrap_function
 from support.table_jobs import run_scenario
 
+from orbital_rebalancer.planning.fedbuff.planner import FedBuffPlanner
+from orbital_rebalancer.planning.forecast.snapshots import build_initial_snapshot
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.fedbuff_simulator import COMMON_OVERRIDES
@@ -93,3 +95,28 @@ def test_fedbuff_with_a_target_keeps_energy_for_its_training(tmp_path):
     summary = run_scenario(tmp_path, BUDGETED_MOVES | {"training.energy_budget_wh": 8}).summary
     assert summary["reached_target"]
     assert summary["moved_tile_count"] > 0
+
+
+@pytest.mark.processes
+def test_fedbuff_with_a_target_makes_all_moves_within_half_of_its_budget(tmp_path):
+    expected = run_scenario(tmp_path / "without", BUDGETED_MOVES).summary
+    assert expected["reached_target"]
+    budget = {"training.energy_budget_wh": 1.5 * expected["energy_wh"]}
+    summary = run_scenario(tmp_path / "with", BUDGETED_MOVES | budget).summary
+    for key in "moved_tile_count", "mission_time_s", "energy_wh", "test_accuracy":
+        assert summary[key] == expected[key]
+
+
+def test_fedbuff_forecasts_no_further_than_its_budget_lasts(monkeypatch):
+    settings = COMMON_OVERRIDES | {"training.objective": "accuracy", "planner.policy": "full"}
+    settings |= {"data.skew": "shards", "data.tile_bytes": 5e8, "training.energy_budget_wh": 5}
+    job, spent_wh = build_custom_job(settings), []
+
+    @wrap_function(monkeypatch, FedBuffPlanner, "schedule_epoch")
+    def schedule_epoch(original, planner, snapshot):
+        spent_wh.append(snapshot.spent_wh)
+        assert snapshot.spent_wh <= 5
+        return original(planner, snapshot)
+
+    job.planner.schedule_epoch(build_initial_snapshot(job.world, job.planner.initial_counts))
+    assert len(spent_wh) > 1

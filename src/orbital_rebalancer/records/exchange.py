@@ -70,6 +70,8 @@ class Exchange(msgspec.Struct, frozen=True, kw_only=True):
 
     stop_byte is None in an update's last slice.
     """
+    move_energy_wh: float = 0.0
+    """What this epoch's moves cost."""
 
     def get_update_bounds(self, satellite: int) -> tuple[int, int | None]:
         """Return the first_byte and stop_byte of the update that satellite is to send."""
@@ -132,6 +134,8 @@ class ExchangeState(msgspec.Struct, frozen=True, kw_only=True):
     broadcast_files: dict[int, str] = {}
     """By the base_epoch of each unfinished uplink."""
     next_transfer_s: float = 0.0
+    move_energy_wh: float = 0.0
+    """What all moves have cost."""
     partial_updates: dict[int, PartialUpdate] = {}
     """By satellite."""
     link_factors: dict[tuple[int, int], tuple[float, float]] = {}

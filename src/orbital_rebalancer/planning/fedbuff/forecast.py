@@ -50,6 +50,8 @@ class FedBuffForecast(msgspec.Struct, frozen=True, kw_only=True):
     mean_staleness: float
     moved_tile_count: int
     energy_wh: float
+    move_energy_wh: float
+    """The part of energy_wh that the moved tiles take."""
 
 
 def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> ExchangeOutcome:
@@ -77,7 +79,10 @@ def _predict_outcome(state: ExchangeState, schedule: Schedule, version: int) -> 
 
 
 def forecast_fedbuff(
-    planner: SessionPlanner, imaging: ImagingPlan | None, max_epoch_count: int = MAX_EPOCH_COUNT
+    planner: SessionPlanner,
+    imaging: ImagingPlan | None,
+    max_epoch_count: int = MAX_EPOCH_COUNT,
+    max_energy_wh: float = math.inf,
 ) -> FedBuffForecast:
     """Raise InfeasibleError if the job cannot start. Captured tiles count as equally common."""
     world, horizon_s = planner.world, planner.scenario.training.horizon_s
@@ -86,6 +91,9 @@ def forecast_fedbuff(
     stalenesses: list[int] = []
     sample_count = training_count = moved_count = 0
     while snapshot.time_s < horizon_s and snapshot.epoch <= max_epoch_count:
+        if snapshot.spent_wh > max_energy_wh:
+            stop_reason = f"it has spent over {max_energy_wh:g} Wh"
+            break
         if imaging is not None:
             totals = imaging.count_due_captures(snapshot.time_s)
             new_counts = (totals - snapshot.held_counts.sum(axis=1)).clip(0)
@@ -116,8 +124,11 @@ def forecast_fedbuff(
         training_count += len(schedule.training)
         moved_count += int(schedule.transfers["tile_count"].sum())
     end_s = snapshot.time_s if stop_reason else min(horizon_s, world.contacts.end_s)
+    # Only captures keep the moves going after the scheduled epochs.
+    once_wh = state.move_energy_wh * (imaging is None)
+    recurring_wh = snapshot.spent_wh - once_wh
     if budget_wh := planner.scenario.training.energy_budget_wh:
-        end_s = min(end_s, snapshot.time_s * budget_wh / (snapshot.spent_wh or math.ulp(1.0)))
+        end_s = min(end_s, snapshot.time_s * (budget_wh - once_wh) / max(recurring_wh, 1e-30))
     scale = end_s / snapshot.time_s
     return FedBuffForecast(
         end_s=end_s,
@@ -131,5 +142,6 @@ def forecast_fedbuff(
         samples_per_update=sample_count / max(training_count, 1),
         mean_staleness=sum(stalenesses) / max(len(stalenesses), 1),
         moved_tile_count=moved_count,
-        energy_wh=scale * snapshot.spent_wh,
+        energy_wh=once_wh + scale * recurring_wh,
+        move_energy_wh=once_wh + scale * (state.move_energy_wh - once_wh),
     )

@@ -9,7 +9,11 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.fedbuff.forecast import forecast_fedbuff
+from orbital_rebalancer.planning.fedbuff.forecast import (
+    MAX_EPOCH_COUNT,
+    FedBuffForecast,
+    forecast_fedbuff,
+)
 from orbital_rebalancer.planning.fedbuff.sessions import SessionCosts, SessionScheduler
 from orbital_rebalancer.planning.fedbuff.step_size import choose_step_size
 from orbital_rebalancer.planning.fedbuff.transfers import TransferScheduler
@@ -34,23 +38,23 @@ from orbital_rebalancer.training.cost import (
 )
 from orbital_rebalancer.training.recipes import list_recipes
 
+TARGET_EPOCH_COUNT = 400
+"""A job with a target may end long before its horizon, so its forecast plans fewer epochs."""
 
-def _predict_need_wh(
+
+def _forecast_without_budget(
     scenario: Scenario,
     world: World,
     label_counts: IntArray,
     class_names: Sequence[str],
     profile: JobProfile,
-) -> float:
-    """Return the job's energy without a budget. With a target, no end is known: infinity."""
-    if not scenario.training.has_fixed_duration:
-        return math.inf
+) -> FedBuffForecast:
+    """Predict the job as if it had no budget, but stop once it has spent more than that."""
+    budget_wh = scenario.training.energy_budget_wh or math.inf
     scenario = replace(scenario, training=replace(scenario.training, energy_budget_wh=None))
     planner = FedBuffPlanner(scenario, world, label_counts, class_names, profile)
-    try:
-        return forecast_fedbuff(planner, profile.imaging).energy_wh
-    except InfeasibleError:
-        return 0.0
+    epoch_count = MAX_EPOCH_COUNT if scenario.training.has_fixed_duration else TARGET_EPOCH_COUNT
+    return forecast_fedbuff(planner, profile.imaging, epoch_count, budget_wh)
 
 
 class FedBuffPlanner:
@@ -90,8 +94,8 @@ class FedBuffPlanner:
         self._imaging = profile.imaging
         self._first_costs = build_costs(replace(recipe, omits_model=is_preinstalled))
         arguments = scenario, world, label_counts, class_names, profile
-        predict_need_wh = cache(partial(_predict_need_wh, *arguments))
-        self._transfers = TransferScheduler(*arguments, recipe, predict_need_wh)
+        forecast = cache(partial(_forecast_without_budget, *arguments))
+        self._transfers = TransferScheduler(*arguments, recipe, forecast)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no step can ever follow."""

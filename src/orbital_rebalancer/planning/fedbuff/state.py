@@ -63,6 +63,7 @@ def advance_exchange(
         state,
         clients=clients,
         partial_updates=partial_updates,
+        move_energy_wh=state.move_energy_wh + (exchange.move_energy_wh if exchange else 0.0),
         buffer=tuple(item for item in state.buffer + outcome.arrivals if item.key not in removed),
         broadcast_files={
             key: files[key] for key in sorted({*clients["base_epoch"].tolist()} - {0})

@@ -11,8 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.fedbuff.forecast import FedBuffForecast
+from orbital_rebalancer.planning.fedbuff.move_budget import compute_move_budget
 from orbital_rebalancer.planning.forecast.snapshots import apply_transfers, delay_snapshot
 from orbital_rebalancer.planning.leadership.lease_planner import needs_restoration
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
@@ -44,8 +47,6 @@ MAX_REMAINING_SHARE = 1 / 3
 """Of the time to the horizon. It limits a restoration's epoch and the wait for the next one."""
 MOVING_ENERGY_SHARE = 0.5
 """Of a satellite's spare energy, unless tiles are missing."""
-MAX_MOVE_BUDGET_SHARE = 0.25
-"""If training.energy_budget_wh binds, no move takes the spent energy beyond this share of it."""
 POLL_S = 2.0
 POLL_INTERVAL_SHARE = 0.1
 """Of training.horizon_s. In its second half, this long without a plan triggers a poll."""
@@ -64,10 +65,10 @@ class TransferScheduler:
         class_names: Sequence[str],
         profile: JobProfile,
         recipe: Recipe,
-        predict_need_wh: Callable[[], float],
+        forecast: Callable[[], FedBuffForecast],
     ) -> None:
-        """predict_need_wh returns what the job would spend without training.energy_budget_wh."""
-        self._predict_need_wh = predict_need_wh
+        """forecast is an argument of compute_move_budget."""
+        self._forecast = forecast
         self._scenario, self._world, self._label_counts = scenario, world, label_counts
         satellite_names = world.node_names[: world.satellite_count]
         table_counts = read_table_counts(
@@ -100,9 +101,19 @@ class TransferScheduler:
         if not (len(schedule.transfers) or has_receipts) or schedule.deadline_s > self._get_end_s():
             return self._schedule_poll(undelayed)
         next_s = 2 * schedule.deadline_s - start_s
-        exchange = Exchange(sessions=np.zeros(0, SESSION), next_transfer_s=next_s)
+        exchange = Exchange(
+            sessions=np.zeros(0, SESSION),
+            next_transfer_s=next_s,
+            move_energy_wh=self._compute_move_energy(schedule),
+        )
         reason = demand.reason if demand else None
         return replace(schedule, start_s=start_s, exchange=exchange, move_reason=reason), next_s
+
+    def _compute_move_energy(self, schedule: Schedule) -> float:
+        """Return the watt-hours of schedule's tiles, except for those that restore lost ones."""
+        hops, count = schedule.select_tile_hops(), self._world.satellite_count
+        hops = hops[schedule.transfers["source"][hops["transfer"]] < count]
+        return sum_energy_wh(self._world.energy.build_loads(hops, schedule.training))
 
     def _get_end_s(self) -> float:
         return min(self._scenario.training.horizon_s, self._world.contacts.end_s)
@@ -157,18 +168,16 @@ class TransferScheduler:
     def _solve(
         self, demand: Demand, routing: RoutingState, snapshot: PlannerInput, end_s: float
     ) -> FlowPlan:
-        """Route demand. If training.energy_budget_wh binds, scale it down to its share of that."""
+        """Route demand, and scale it down to what training.energy_budget_wh leaves the moves."""
         plan = self._router.solve(demand, routing, snapshot.time_s, end_s)
-        if not (budget_wh := self._scenario.training.energy_budget_wh):
+        if (training := self._scenario.training).energy_budget_wh is None:
             return plan
         world, tile_bytes = self._world, self._scenario.data.tile_bytes
-        total_wh = snapshot.spent_wh + compute_plan_energy(world, tile_bytes, plan).sum()
-        max_wh = MAX_MOVE_BUDGET_SHARE * budget_wh
-        if total_wh <= max_wh or (total_wh <= budget_wh and self._predict_need_wh() <= budget_wh):
-            return plan
-        if max_wh <= snapshot.spent_wh:
+        spent_wh = snapshot.exchange.move_energy_wh if snapshot.exchange else 0.0
+        requested_wh = spent_wh + float(compute_plan_energy(world, tile_bytes, plan).sum())
+        if (max_wh := compute_move_budget(training, requested_wh, self._forecast)) <= spent_wh:
             return FlowPlan()
-        return scale_plan(world, tile_bytes, plan, max_wh - snapshot.spent_wh, True)
+        return scale_plan(world, tile_bytes, plan, max_wh - spent_wh, True)
 
     def find_restoration_s(self, snapshot: PlannerInput, min_time_s: float) -> float:
         """Return when the ground can next restore tiles, or poll for lost ones, from min_time_s on.
