@@ -42,3 +42,8 @@ The forecast stops once it has spent the budget, so it plans no more epochs than
 **Open.** A budget between the job's need and twice its moves' energy still limits the moves (`tests/known_issues/test_fedbuff_budget.py`).
 
 **Tests.** The tests of FedBuff in `tests/planning/test_ample_budget.py`.
+
+## Slow trainings ended the job at once
+
+The independent test of the users' tasks found a job that ended with 0 of 5 Wh spent. A training is debited when it begins, and those of three slow satellites cost 18 Wh. An epoch that did not fit ended the job.
+Such an epoch is now planned again, with an equal part of the remaining budget for each session, which shortens or omits the expensive trainings. The job reaches its target with 0.19 Wh. An epoch that fits is unchanged.

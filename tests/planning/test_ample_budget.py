@@ -120,3 +120,12 @@ def test_fedbuff_forecasts_no_further_than_its_budget_lasts(monkeypatch):
 
     job.planner.schedule_epoch(build_initial_snapshot(job.world, job.planner.initial_counts))
     assert len(spent_wh) > 1
+
+
+@pytest.mark.simulated
+def test_fedbuff_goes_on_although_a_slow_training_exceeds_the_budget(tmp_path):
+    (path := tmp_path / "overrides.csv").write_text("satellite,tiles_per_s\nsat3,0.02\n")
+    settings = COMMON_OVERRIDES | {"constellation.overrides": str(path), "training.horizon_s": 100}
+    settings |= {"training.objective": "accuracy", "training.energy_budget_wh": 5}
+    schedules, spent_wh = run_job(settings)
+    assert schedules[-1].deadline_s > 90 and spent_wh <= 5

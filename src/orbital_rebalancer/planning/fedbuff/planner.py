@@ -24,7 +24,11 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_ground_contacts,
     require_training_speed,
 )
-from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
+from orbital_rebalancer.planning.spending import (
+    EnergyBudgetError,
+    compute_schedule_energy,
+    require_budget,
+)
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.exchange import ExchangeState
 from orbital_rebalancer.records.recipe import Recipe
@@ -125,9 +129,24 @@ class FedBuffPlanner:
             scheduler = SessionScheduler(scenario, world, costs, snapshot, state, step_size)
             min_time_s = max(state.next_transfer_s, snapshot.time_s)
             restoration_s = self._transfers.find_restoration_s(snapshot, min_time_s)
-            schedule = scheduler.build_schedule(restoration_s)
+            schedule = self._schedule_sessions(scheduler, snapshot, restoration_s)
         require_budget(training.energy_budget_wh, world, snapshot, schedule)
         return schedule
+
+    def _schedule_sessions(
+        self, scheduler: SessionScheduler, snapshot: PlannerInput, restoration_s: float
+    ) -> Schedule:
+        """If the sessions exceed training.energy_budget_wh, each gets an equal part of its rest."""
+        schedule = scheduler.build_schedule(restoration_s)
+        rest_wh = (self.scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
+        if compute_schedule_energy(self.world.energy, schedule) <= max(rest_wh, 0):
+            return schedule
+        assert schedule.exchange
+        scheduler.max_session_wh = rest_wh / len(schedule.exchange.sessions)
+        limited = scheduler.build_schedule(restoration_s)
+        assert limited.exchange
+        sessions = limited.exchange.sessions
+        return limited if (sessions["base_epoch"] | sessions["update_epoch"]).any() else schedule
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """A later session requests a lost update again."""

@@ -116,6 +116,8 @@ class SessionScheduler:
         self._bits_per_byte = self._cost.broadcast_bits / self._broadcast_byte_count
         self._ground_s = scenario.ground.round_overhead_s + self._cost.server_s + MARGIN_S
         self._tile_counts, self._step_size = snapshot.held_counts.sum(axis=1), step_size
+        self.max_session_wh = math.inf
+        """What one session and its training may cost, even if the battery allows more."""
 
     def build_schedule(self, restoration_s: float) -> Schedule:
         """The epoch ends by restoration_s, or else as soon as the sessions on their way allow."""
@@ -159,7 +161,7 @@ class SessionScheduler:
         idle = world.energy.debit_loads(
             snapshot.levels_wh, snapshot.time_s, end_s, np.empty(0, LOAD), prepaid
         )
-        spare_j = (idle.margins_wh - SLACK_WH) * HOUR_S
+        spare_j = np.minimum(idle.margins_wh - SLACK_WH, self.max_session_wh) * HOUR_S
         plan_bits, report_bits = np.add(bound_control_bits(snapshot, 2, 0, 0), HEADER_BITS)
         sessions = (
             self._find_session(
