@@ -193,3 +193,10 @@ def test_forecast_counts_the_tiles_that_wait_at_the_satellite_with_the_downlink(
     ]
     assert load.max_ground_count == np.diff(counts).max()
     assert 10 < load.max_spooled_count <= 60 < load.total_spooled_count  # A plan covers 60 tiles.
+
+
+def test_first_round_follows_the_last_tile_that_the_budget_pays_for():
+    overrides = {"training.energy_budget_wh": 0.5, "training.horizon_s": 9000}
+    schedules, snapshots = roll_out(build_chain_planner(overrides), 100)
+    assert snapshots[-1].ground_counts.sum() < 100
+    assert any(schedule.ground_round for schedule in schedules)

@@ -40,7 +40,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
 from orbital_rebalancer.planning.scheduling.forest import ForestSearch
 from orbital_rebalancer.planning.scheduling.links import Links, get_leader_links, get_links
 from orbital_rebalancer.planning.scheduling.waiting import MAX_WAIT_S
-from orbital_rebalancer.planning.spending import compute_schedule_energy
+from orbital_rebalancer.planning.spending import EnergyBudgetError, compute_schedule_energy
 from orbital_rebalancer.records.arrays import HOP, TRAINING
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
@@ -114,6 +114,7 @@ class DownlinkScheduler:
 
         Unless polls_all, its plan goes only to the satellites that the tiles need. With
         has_uplinks, it also restores lost tiles, and the epoch lasts until their uplinks end.
+        Raise EnergyBudgetError if the budget pays for no such epoch.
         """
         time_s, count = snapshot.time_s, self._count
         links = self._list_links(snapshot, time_s + MIN_FOREST_S)
@@ -272,8 +273,8 @@ class DownlinkScheduler:
 
     def _build_schedule(
         self, snapshot: PlannerInput, draft: RoundDraft, reservations: Reservations
-    ) -> Schedule | None:
-        """Keep the transfers that training.energy_budget_wh pays for. None if not even the plan."""
+    ) -> Schedule:
+        """Keep the transfers that training.energy_budget_wh pays for, unless that is none."""
         hops, transfers, spans = reservations.build_tables()
 
         def build_prefix(count: int) -> Schedule:
@@ -290,4 +291,6 @@ class DownlinkScheduler:
             return snapshot.spent_wh + energy_wh > budget_wh
 
         count = bisect_left(range(len(transfers) + 1), True, key=is_excessive) - 1
-        return build_prefix(count) if count >= min(len(transfers), 1) else None
+        if count < min(len(transfers), 1):
+            raise EnergyBudgetError(budget_wh, snapshot.spent_wh, "no further downlink fits")
+        return build_prefix(count)

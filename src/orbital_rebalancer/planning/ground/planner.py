@@ -28,6 +28,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
     require_ground_contacts,
 )
+from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -168,7 +169,12 @@ class GroundPlanner:
             and self._has_restorable_tiles(snapshot)
             and self._is_restoration_due(snapshot, poll_s)
         )
-        schedule = self._downlinks.schedule_downlinks(snapshot, max_count, polls_all, has_uplinks)
+        try:
+            schedule = self._downlinks.schedule_downlinks(
+                snapshot, max_count, polls_all, has_uplinks
+            )
+        except EnergyBudgetError:  # The ground's rounds cost the satellites nothing.
+            schedule, progress.is_budget_spent = None, not progress.sample_count or msgspec.UNSET
         if schedule is not None and has_uplinks:
             state.next_restoration_s = time_s + (schedule.deadline_s - time_s) / RESTORATION_SHARE
         later, retry_s = snapshot, math.inf

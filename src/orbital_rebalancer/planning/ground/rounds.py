@@ -30,7 +30,7 @@ MAX_DRAW_COUNT, REFERENCE_TILE_COUNT = 600, 1000
 FIXED_DURATION_DRAW_COUNT = 1000
 """Replaces MAX_DRAW_COUNT if the best version is kept, so that overfitting costs no accuracy."""
 MIN_CLASS_TILE_COUNT = 20
-"""The first round waits for this many tiles a class, on average."""
+"""The first round waits for this many tiles a class, on average, unless fewer can arrive."""
 MIN_SAMPLE_COUNT, IDLE_SAMPLE_COUNT = 100, 1000
 """Of a round: the fewest if arithmetic limits the job, and the number if the downlinks do."""
 MIN_ROUND_SHARE = 0.01
@@ -59,6 +59,8 @@ class TrainingProgress(msgspec.Struct):
     """Accuracies recorded in stage."""
     end_s: float = 0.0
     """The deadline of the last round."""
+    is_budget_spent: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set if training.energy_budget_wh has refused a plan before the first round."""
 
 
 class RoundScheduler:
@@ -66,7 +68,7 @@ class RoundScheduler:
 
     def __init__(self, scenario: Scenario, profile: JobProfile) -> None:
         self._scenario, self._training, layout = scenario, scenario.training, profile.layout
-        training = self._training
+        training, self._imaging = self._training, profile.imaging
         if training.update_bits == "auto":
             training = replace(training, update_bits=EXACT_BITS)
         recipes = list_recipes(replace(scenario, training=training), layout, is_led_from_orbit=True)
@@ -120,11 +122,18 @@ class RoundScheduler:
             return MAX_IDLE_SHARE * self._training.horizon_s
         return (1 + MAX_IDLE_SHARE) * progress.end_s
 
+    def _count_future_captures(self, snapshot: PlannerInput) -> int:
+        """Return the images of the imaging plan that no commit has reported yet."""
+        if self._imaging is None or snapshot.captures is None:
+            return 0
+        return int((self._imaging.counts[-1] - snapshot.captures.stop_numbers).clip(0).sum())
+
     def is_round_due(self, snapshot: PlannerInput, progress: TrainingProgress) -> bool:
         if (counts := snapshot.ground_counts) is None:
             return False
         total_counts = counts + snapshot.held_counts.sum(0)
-        is_complete = not snapshot.held_counts.any() and snapshot.captures is None
+        future_count = self._count_future_captures(snapshot)
+        is_complete = not (snapshot.held_counts.any() or future_count)
         if is_complete and not self._training.has_fixed_duration:
             return True
         if snapshot.time_s >= self.find_idle_end(progress):
@@ -132,9 +141,9 @@ class RoundScheduler:
         if not progress.sample_count:
             min_count = MIN_CLASS_TILE_COUNT * len(counts)
             min_count = min(min_count, self.choose_sample_count(snapshot, progress))
-            if snapshot.captures is None:
-                min_count = min(min_count, total_counts.sum() // 2)
-            return bool(counts.sum() >= min_count)
+            min_count = min(min_count, (total_counts.sum() + future_count) // 2)
+            is_final = progress.is_budget_spent and not len(snapshot.open_transfers.hops)
+            return bool(counts.sum() >= min_count or is_final)
         recent_accuracy = max(snapshot.accuracies[1 - TARGET_STREAK :], default=0.0)
         return bool(
             progress.sample_count < self._count_paced_samples(counts[total_counts > 0])

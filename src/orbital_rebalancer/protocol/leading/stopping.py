@@ -85,7 +85,8 @@ class StoppingRule:
         """The satellites that have not reported to the ground since the last lease."""
         self._restoration_start_clock_s: float | None = None
         self._absent_since_s: dict[int, float] = {}
-        self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
+        _, satellite_count, class_count = committed.ownership.counts.shape
+        self._detector = PlateauDetector(satellite_count + 1, class_count)
         self._plateau: Stop | None = None
 
     @property
@@ -345,11 +346,13 @@ class StoppingRule:
         if committed.captures and committed.captures.stop_numbers.sum() < SETTLED_SHARE * id_count:
             return
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
-        is_reached = schedule.eligible | bool(schedule.ground_round)
+        # The ground is one more owner. If it trains, the tiles in orbit have not been reached yet.
+        counts = np.pad(counts, ((0, 0), (0, 1), (0, 0)))
+        counts[0, -1] = committed.ownership.ground_counts
+        is_reached = np.append(schedule.eligible & (not schedule.ground_round), True)
         is_reached[list(schedule.standbys)] = True
-        self._detector.add_round(
-            counts, committed.silent, is_reached, schedule.get_trainer_counts()
-        )
+        silent = np.append(committed.silent, False)
+        self._detector.add_round(counts, silent, is_reached, schedule.get_trainer_counts())
 
     def _find_plateau(self, margin: float, loss: float) -> Stop | None:
         """Pass the newest version to the detector."""
