@@ -1,9 +1,19 @@
-# A fixed `samples_per_round` is cut for slow satellites (open)
+# A fixed `samples_per_round` was cut for slow satellites
 
-**Found by** the independent test of the clients. With 32 samples, `min_participation = 1.0`, and three of eight satellites at 5 tiles/s instead of 100, the slow ones trained 1 sample a round. FedAvgM needed 319 rounds instead of the 70 of an even fleet. No setting gives synchronous FedAvg that waits for its stragglers, so its rounds are too short and too many.
+**Found by** the independent test of the clients. With 32 samples, `min_participation = 1.0`, and three of eight satellites at 5 tiles/s instead of 100, the slow ones trained 1 sample a round. FedAvgM needed 319 rounds instead of the 70 of an even fleet. No setting gave synchronous FedAvg that waits for its stragglers, so its rounds were too short and too many.
 
-**Cause.** `_count_quotas` in `planning/scheduling/round_shape.py` scales each quota by the satellite's speed over the median.
+**Cause.** The scheduler scaled each satellite's quota, and the fewest samples with which it counts as a participant, by its speed over the median. That suits `"auto"`, where the planner chooses the samples.
 
-**Why it is open.** No fix was tried. Waiting for the full count would change the baselines on every uneven fleet, so it must come with new benchmarks.
+| Option | Verdict |
+|---|---|
+| Always wait for every slow satellite | One slowed processor would stall each round, even if `min_participation` allows leaving it out. |
+| Wait for `min_participation` full counts, and let the others draw what they can | With the default of `"auto"`, a slow minority would still draw one sample. |
+| Every satellite draws its full count or none | It also drops the partial samples of satellites with short contacts. That would weaken the tuned FedAvg on even fleets. |
+| **A satellite that is slower than the median draws its full count or none** | Chosen. Even fleets and jobs with `"auto"` keep their plans. |
 
-**Test.** `test_slow_satellite_trains_the_fixed_sample_count` in `tests/known_issues/test_experiment_design.py` is expected to fail.
+**Fix.** The round waits for as many full counts as `min_participation` and the classes require. It waits for further slow satellites if the predictor expects that to be sooner, so that slightly slower ones are not dropped for good.
+With a numeric `min_participation`, the search's cost model takes the speed of the slowest required satellite. The job above now takes 70 rounds, in which all satellites draw 32 samples.
+
+**Cost.** Rounds with a fixed count take as long as their slowest trainer, also under a `slow_processor` fault. The choice of a leader still assumes the median speed.
+
+**Tests.** `test_round_waits_for_the_fixed_samples_of_a_slow_satellite` and `test_slow_satellite_draws_its_fixed_samples_or_none` in `tests/planning/scheduling/test_round_rules.py`.

@@ -312,7 +312,11 @@ class TrainingSettings(Section, frozen=True):
     ] = None
     samples_per_round: Annotated[
         Count | Literal["auto"],
-        describe_key('Samples per satellite and round. With "auto" the planner chooses.'),
+        describe_key(
+            'Samples per satellite and round. With "auto" the planner chooses. A satellite draws '
+            "fewer only if its tiles, energy or contacts run short. A round waits for a slow "
+            "processor or leaves it out, as `min_participation` allows."
+        ),
     ] = "auto"
     max_samples_per_round: Annotated[Count, describe_key('Upper bound for "auto".')] = 4096
     sampler: Annotated[

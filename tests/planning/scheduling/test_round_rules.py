@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import pytest
-from support.scheduling_worlds import build_planner, build_table_world, connect_pairs
+from support.scheduling_worlds import build_planner, build_table_world, connect_pairs, run_epochs
 
 from orbital_rebalancer.planning.forecast.snapshots import build_initial_snapshot
 from orbital_rebalancer.planning.scheduling import round_shape
@@ -103,3 +103,28 @@ def test_standbys_are_not_reached_through_drained_relays():
     snapshot = build_initial_snapshot(world, np.full((12, 2), 100))
     snapshot = msgspec.structs.replace(snapshot, leader=0)
     assert choose_standbys(world, snapshot, 0.0, np.arange(12) != 1) == (11, 10)
+
+
+def list_fixed_totals(directory, slow_tiles_per_s, min_participation, label_counts):
+    """Return the first round's samples. sat0 is slow, and the two others train 100 tiles/s."""
+    path = directory / "overrides.csv"
+    path.write_text(f"satellite,tiles_per_s\nsat0,{slow_tiles_per_s}\n")
+    overrides = {"constellation.overrides": str(path), "training.tiles_per_s": 100}
+    overrides |= {"planner.policy": "none", "training.algorithm": "fedavgm"}
+    overrides |= {"training.samples_per_round": 32, "training.min_participation": min_participation}
+    scenario, world = build_table_world(3, connect_pairs([(3, 0), (3, 1), (3, 2)]), overrides)
+    [schedule], _ = run_epochs(scenario, world, np.array(label_counts), 1)
+    return schedule.sample_counts.sum(axis=1).tolist()
+
+
+@pytest.mark.parametrize("tiles_per_s", [5, 0.05])
+def test_round_waits_for_the_fixed_samples_of_a_slow_satellite(tmp_path, tiles_per_s):
+    assert list_fixed_totals(tmp_path, tiles_per_s, 1.0, [[500, 500]] * 3) == [32, 32, 32]
+
+
+@pytest.mark.parametrize("min_participation", [0.3, "auto"])
+def test_slow_satellite_draws_its_fixed_samples_or_none(tmp_path, min_participation):
+    assert list_fixed_totals(tmp_path, 5, min_participation, [[500, 500]] * 3) == [0, 32, 32]
+    assert list_fixed_totals(tmp_path, 90, min_participation, [[500, 500]] * 3) == [32, 32, 32]
+    sole_holder = [[500, 500], [500, 0], [500, 0]]
+    assert list_fixed_totals(tmp_path, 5, min_participation, sole_holder) == [32, 32, 32]

@@ -101,10 +101,12 @@ def test_relay_that_cannot_report_is_avoided():
 
 
 def test_slow_satellite_gets_fewer_samples_instead_of_a_later_deadline():
-    scenario, world = build_table_world(3, connect_star(3, range(3)), FIXED_SAMPLES)
+    """The planner chooses the samples. test_round_rules.py has the rule for a fixed count."""
+    scenario, world = build_table_world(3, connect_star(3, range(3)))
     world = replace(world, tiles_per_s=np.array([50.0, 50.0, 2.0]))
     [schedule], _ = run_epochs(scenario, world, np.full((3, 2), 1000), 1)
-    assert schedule.sample_counts.sum(1).tolist() == [500, 500, 20]
+    first, second, slow = schedule.sample_counts.sum(1).tolist()
+    assert first == second and 0 < slow <= first / 25
 
 
 @pytest.mark.parametrize(("late_count", "is_awaited"), [(1, False), (3, True)])

@@ -119,6 +119,10 @@ class CandidateBuilder:
         longest_s = max(self.compute_median_time(demand.min_sample_count), training.contact_wait_s)
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
+        if training.samples_per_round != "auto":  # A processor's speed never cuts a fixed count.
+            self._min_totals = np.where(self.speed_shares < 1, self.max_totals, self.batch_totals)
+            self._min_totals = np.maximum(self._min_totals, 1)
+            self._min_training_s = self.compute_training_times(self._min_totals)
         if demand.is_direct:
             targets = search.links.target[search.links.source >= world.satellite_count]
             self.reachable &= np.isin(np.arange(world.satellite_count), targets)
@@ -160,6 +164,8 @@ class CandidateBuilder:
         training_s = self.compute_median_time(float(self.max_totals.max()))
         if self.training.samples_per_round == "auto":
             training_s = min(training_s, max(self.training.horizon_s - search.start_s, 0))
+        else:
+            training_s = max(training_s, float(self._min_training_s[self.reachable].max()))
         training_s += self.compute_median_time(demand.min_sample_count)
         highest_s = 2 * search.max_wait_s + training_s + demand.ground_s
         end_s = demand.end_s
@@ -214,7 +220,8 @@ class CandidateBuilder:
         affordable = self._compute_affordable_samples(forest)
         totals = count_samples(self.demand.cost, forest.windows_s * self._tiles_per_s)
         totals = np.minimum(np.minimum(totals, affordable), self.max_totals).astype(np.int64)
-        trains = totals >= self._min_totals
+        affordable_totals = np.maximum(np.floor(affordable), self.batch_totals)
+        trains = totals >= np.minimum(self._min_totals, affordable_totals)
         return_s = forest.deadline_s - forest.departures_s[: len(totals)]
         eligible = self._can_return | (self.reachable & trains & (return_s <= search.max_wait_s))
         eligible &= affordable >= self.batch_totals

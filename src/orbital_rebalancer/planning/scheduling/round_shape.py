@@ -23,6 +23,9 @@ TIGHT_RATIO = 1.01
 SCAN_CUTOFF = 1.6
 """A scan ends at the first duration whose predicted mission time is this far above the best."""
 
+DELAY_QUANTILES = 0.25, 0.5, 0.75, 1.0
+"""The shares of the slow satellites for whose fixed samples a round may wait."""
+
 BLOCKED_TRANSFER_COST = 3.0
 """A round may last this many percent longer for each percent of the transfers that it admits."""
 
@@ -79,7 +82,8 @@ def _search_candidates(builder: CandidateBuilder, previous_s: float) -> Candidat
     if training.samples_per_round != "auto":
         quota_s = builder.compute_median_time(np.median(builder.max_totals[builder.reachable]))
         if duration_s := find_duration(partial(_count_complete, builder), quota_s, highest_s):
-            return builder.build_candidate(duration_s)
+            best = builder.build_candidate(duration_s)
+            return _add_slow_trainers(builder, best, duration_s, highest_s)
     elif is_local:
         return _search_local_minimum(builder, builder.build_candidate(start_s), highest_s)
     if not (duration_s := find_duration(builder.has_participation, lowest_s, highest_s)):
@@ -90,6 +94,19 @@ def _search_candidates(builder: CandidateBuilder, previous_s: float) -> Candidat
         best = min(best, trial := builder.build_candidate(duration_s), key=compute_cost)
         if SCAN_CUTOFF * compute_cost(best) < compute_cost(trial) < math.inf:
             break
+    return best
+
+
+def _add_slow_trainers(
+    builder: CandidateBuilder, best: Candidate, duration_s: float, max_s: float
+) -> Candidate:
+    """Return best, or a cheaper round in which slower satellites draw samples_per_round too."""
+    is_late = best.eligible & (builder.speed_shares < 1) & (best.sample_totals == 0)
+    times_s = builder.compute_training_times(builder.max_totals)
+    delays_s = (times_s - best.forest.windows_s)[is_late & (best.forest.windows_s > 0)]
+    for delay_s in np.unique(np.quantile(delays_s, DELAY_QUANTILES)) if len(delays_s) else ():
+        trial = builder.build_candidate(min(TIGHT_RATIO * (duration_s + float(delay_s)), max_s))
+        best = min(best, trial, key=compute_cost)
     return best
 
 
@@ -121,7 +138,7 @@ def _count_complete(builder: CandidateBuilder, duration_s: float) -> int:
 def _count_quotas(builder: CandidateBuilder, candidate: Candidate) -> int:
     """Return how many satellites draw samples_per_round.
 
-    A satellite that is slower than the median or short of energy or tiles has a lower quota.
+    A satellite that is short of energy or tiles has a lower quota.
     """
-    quotas = np.minimum(builder.max_totals * builder.speed_shares // 1, candidate.affordable_totals)
+    quotas = np.minimum(builder.max_totals, candidate.affordable_totals)
     return int((candidate.sample_totals >= np.maximum(quotas, 1)).sum())

@@ -379,7 +379,11 @@ class CostModel:
 
     @cached_property
     def _tiles_per_s(self) -> float:
-        return float(np.median(self.world.tiles_per_s))
+        """The speed that sets a round's duration. A fixed round waits for its slowest trainer."""
+        training, speeds = self.scenario.training, self.world.tiles_per_s
+        if training.samples_per_round == "auto" or training.min_participation == "auto":
+            return float(np.median(speeds))
+        return float(np.sort(speeds)[-math.ceil(training.min_participation * len(speeds))])
 
     @cached_property
     def _speeds(self) -> FloatArray:
