@@ -125,6 +125,24 @@ def test_session_moves_to_a_faster_station(tmp_path):
     assert count_updates(run_job(tmp_path, contacts, 60))[0] >= 4
 
 
+def test_slow_station_gets_no_slices_that_a_fast_pass_overtakes(tmp_path):
+    slow = [(1, row[1], row[2] + 500, row[3] + 500, 1e5, 1e5) for row in build_passes(0)]
+    settings = {"training.same_pass_return": False}
+    expected, cluster = (
+        run_job(tmp_path, build_passes(0) + rows, 3500, settings=settings) for rows in ([], slow)
+    )
+    assert count_updates(cluster) == count_updates(expected)
+    assert cluster.leader.committed.spent_wh <= 1.1 * expected.leader.committed.spent_wh
+
+
+def test_slow_station_serves_while_the_fast_one_is_down(tmp_path):
+    """An update takes two slow passes, and a fast one lies between them."""
+    slow = [(1, 0, start_s, start_s + 30, 1e8, 1e6) for start_s in range(50, 2000, 100)]
+    fast = [(0, 0, start_s, start_s + 10, 1e8, 1e8) for start_s in range(0, 2000, 100)]
+    cluster = run_job(tmp_path, slow + fast, 1000, [build_fault("crash", (FIRST_STATION,), 0, 1e6)])
+    assert count_updates(cluster)[0] >= 3
+
+
 @pytest.mark.parametrize("rate_bps", [1e8, 1e9])
 def test_sessions_avoid_a_crashed_station(tmp_path, rate_bps):
     """Its contacts open first. The failure costs each satellite at most one pass."""

@@ -6,14 +6,16 @@ ExchangeState.link_factors therefore keeps each measurement until a later one re
 
 import math
 from collections import defaultdict
+from functools import lru_cache
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import SLOW_LINK_RATIO, Links, get_links
 from orbital_rebalancer.records.arrays import NO_CARRIER, HopKind
-from orbital_rebalancer.records.exchange import ExchangeState
+from orbital_rebalancer.records.exchange import REACH_S, ExchangeState
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -104,6 +106,47 @@ def _pair_links(uplinks: list[Link], downlinks: list[Link]) -> list[Route]:
     }
     paired = {link for route in passes for link in route}
     return [route for route in routes if route in passes or not paired.issuperset(route)]
+
+
+@lru_cache(maxsize=1)
+def _get_ground_links(world: World) -> Links:
+    """Return a contact table's uplinks and downlinks in the order of their start."""
+    links = get_links(world, 0.0, math.inf)
+    links = links.select(~links.is_crosslink(world.satellite_count))
+    return links.select(links.start_s.argsort(kind="stable"))
+
+
+def is_overtaken(
+    world: World, snapshot: PlannerInput, state: ExchangeState, link: Link, bits: float
+) -> bool:
+    """Return whether a much faster pass can carry all bits before the slower ones have done so.
+
+    Slices on link would then hardly advance their arrival, and cost far more energy.
+    """
+    if world.contacts.is_computed:  # All of its stations have one rate.
+        return False
+    links, start_s = _get_ground_links(world), link.start_s
+    satellite, is_uplink = min(link.source, link.target), link.source > link.target
+    links = links.select(
+        (np.minimum(links.source, links.target) == satellite)
+        & (links.end_s > start_s)
+        & (links.start_s < start_s + REACH_S)
+    )
+    is_parallel = (links.source > links.target) == is_uplink
+    reverse, links = links.select(~is_parallel), links.select(is_parallel)
+    min_bps, starts_s = SLOW_LINK_RATIO * link.get_rate_bps(False), links.start_s.clip(start_s)
+    for index in np.flatnonzero((links.rate_bps >= min_bps) & (links.start_s > start_s)).tolist():
+        earlier_s = (links.end_s.clip(max=starts_s[index]) - starts_s).clip(0)
+        if earlier_s @ links.rate_bps.clip(max=link.get_rate_bps(False)) >= bits:
+            return False
+        other = Link(*(column[index].item() for column in links))
+        other = _add_knowledge(other, snapshot, state, set(snapshot.failed_links))
+        ends_s = np.minimum(reverse.end_s, other.end_s)
+        usable_s = (ends_s - np.maximum(reverse.start_s, other.start_s)).max(initial=0.0)
+        rate_bps = other.get_rate_bps(False)
+        if other.failure_s < 0 and rate_bps >= min_bps and usable_s * rate_bps >= bits:
+            return True
+    return False
 
 
 def record_link_factors(state: ExchangeState, schedule: Schedule, commit: Commit) -> ExchangeState:

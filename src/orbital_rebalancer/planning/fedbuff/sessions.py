@@ -12,7 +12,7 @@ import numpy as np
 
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.fedbuff.routes import Link, Route, list_routes
+from orbital_rebalancer.planning.fedbuff.routes import Link, Route, is_overtaken, list_routes
 from orbital_rebalancer.planning.scheduling.budget import SLACK_WH
 from orbital_rebalancer.planning.scheduling.control_size import HEADER_BITS, bound_control_bits
 from orbital_rebalancer.records.arrays import HOP, LOAD, TRAINING, TRANSFER, HopKind
@@ -223,12 +223,25 @@ class SessionScheduler:
                 is_poll,
                 spare_j,
             )
-            if self._fit_sessions([session], end_s):
+            if self._fit_session(session, end_s) and not self._is_overtaken(session):
                 faster = (other for other, _ in ranked if other[2] < rank[2] and other[1] < 0)
                 starts_s = (other[0] for other in faster if other[0] > rank[0])
                 session.switch_s = min(starts_s, default=math.inf)
                 return session
         return None
+
+    def _is_overtaken(self, session: _Session) -> bool:
+        """Whether the rest of session's update, or else of its model, can await a faster pass."""
+        if session.is_poll:
+            return False
+        link, bits = session.uplink, self._cost.broadcast_bits
+        first_byte = session.first_byte
+        if session.update_epoch:
+            link, bits = session.downlink, self._cost.update_bits
+            first_byte = session.update_bounds[0]
+        link = link._replace(start_s=max(link.start_s, session.start_s))
+        bits -= first_byte * self._bits_per_byte
+        return is_overtaken(self._world, self._snapshot, self._state, link, bits)
 
     def _fit_sessions(self, sessions: list[_Session], deadline_s: float) -> list[_Session]:
         """Give each session the longest slices that deadline_s allows. Keep the useful ones."""
