@@ -11,6 +11,6 @@ the bits of all hops. The long plan routed the tiles over three hops (64.8 Gbit)
 
 **Cost.** None. The job now has 33 rounds and a test accuracy of 0.639.
 
-**Not changed.** Half of the horizon bounds the nominal time of the uplink, not the epoch. The tester saw nearly empty batteries stop the training for 410 s of 600 s, for 21 of 100 tiles. That was not measured again.
+**Not changed.** Half of the horizon bounds the nominal time of the uplink, not the epoch. The tester saw nearly empty batteries stop the training for 410 s of 600 s, for 21 of 100 tiles. That was [fixed later](restoration-waits-for-direct-pass.md).
 
 **Test.** `test_training_resumes_after_the_last_transfer_of_a_restoration` in `tests/runs/test_restoration_between_leases.py`.

@@ -2,6 +2,7 @@
 
 import csv
 
+import numpy as np
 import pytest
 
 import orbital_rebalancer
@@ -49,6 +50,22 @@ def test_training_resumes_after_the_last_transfer_of_a_restoration(tmp_path):
     end_s = max(read_times_s(tmp_path / "run/transfers.csv", "end_s"))
     round_times_s = read_times_s(tmp_path / "run/rounds.csv", "mission_time_s")
     assert any(end_s < time_s < end_s + 100 for time_s in round_times_s)
+
+
+@pytest.mark.parametrize(
+    ("initial_wh", "allowance_wh", "min_restored_count"), [(49.2, 140, 100), (48.3, 60, 5)]
+)
+def test_restoration_with_little_energy_does_not_wait_for_a_direct_pass(
+    tmp_path, initial_wh, allowance_wh, min_restored_count
+):
+    """The reserve is 48 Wh. The owner's own pass begins only at 430 s."""
+    settings = {"training.objective": "accuracy", "training.horizon_s": 600}
+    settings |= {"ground.uplink_rate_bps": 7.5e7, "energy.initial_wh": initial_wh}
+    settings |= {"energy.eclipse_factor": 1, "energy.allowance_wh_per_orbit": allowance_wh}
+    summary = run_walker_job(tmp_path, "sat1", settings).summary
+    assert summary["restored_tile_count"] >= min_restored_count
+    round_times_s = read_times_s(tmp_path / "run/rounds.csv", "mission_time_s")
+    assert np.diff([*round_times_s, 600]).max() < 120
 
 
 def test_restoration_does_not_forfeit_a_target_in_the_second_half_of_the_horizon(tmp_path):

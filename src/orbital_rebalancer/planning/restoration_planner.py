@@ -23,6 +23,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_ground_contacts,
 )
 from orbital_rebalancer.planning.spending import compute_schedule_energy, require_budget
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import OpenTransfers
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
@@ -172,6 +173,12 @@ def _count_fragments(schedule: Schedule) -> int:
     return 0 if spans is None else int((spans["stop"] - spans["first"]).sum())
 
 
+def _measure_transfer_s(schedule: Schedule) -> float:
+    """Return the time from the start of schedule to the end of its last TILES hop, or 0."""
+    ends_s = schedule.select_tile_hops()["end_s"]
+    return float(ends_s.max(initial=schedule.start_s)) - schedule.start_s
+
+
 class RestorationPlanner:
     """Gives the restorations all link time and nearly all energy."""
 
@@ -252,15 +259,27 @@ class RestorationPlanner:
         """End the epoch with its transfers, which the contacts or the batteries may cut short.
 
         An epoch spends only the energy that is stored at its start, so a longer one sends no more.
+        The router ignores when a route opens, so a fraction of the time may suffice on others.
         """
         schedule, draft = self._schedule_uplinks(snapshot, max_s)
-        if len(hops := schedule.select_tile_hops()):
-            used_s = float(hops["end_s"].max()) - snapshot.time_s
-            if (duration_s := max(MIN_WAIT_S + SHORTENED_TIME_RATIO * used_s, min_s)) < max_s:
-                shorter = self._schedule_uplinks(snapshot, duration_s)
-                min_fragment_count = _count_fragments(schedule) / SHORTENED_TIME_RATIO
-                if _count_fragments(shorter[0]) >= min_fragment_count:
-                    return shorter
+        while fragment_count := _count_fragments(schedule):
+            used_s = min(_measure_transfer_s(schedule), max_s)
+            uplink_s = self._compute_tile_uplink_s() * fragment_count / FRAGMENT_COUNT
+            needed_s = MIN_WAIT_S + UPLINK_TIME_RATIO * uplink_s
+            if (duration_s := max(min(used_s / 2, needed_s), min_s, MIN_WAIT_S)) >= used_s:
+                break
+            min_share = 1 / SHORTENED_TIME_RATIO
+            if used_s > needed_s:  # The epoch mostly waits, so a higher rate is enough.
+                min_share = min(SHORTENED_TIME_RATIO * duration_s / used_s, min_share)
+            shorter = self._schedule_uplinks(snapshot, duration_s)
+            if _count_fragments(shorter[0]) < min_share * fragment_count:
+                break
+            (schedule, draft), max_s = shorter, duration_s
+        duration_s = max(MIN_WAIT_S + SHORTENED_TIME_RATIO * _measure_transfer_s(schedule), min_s)
+        if fragment_count and duration_s < max_s:
+            shorter = self._schedule_uplinks(snapshot, duration_s)
+            if _count_fragments(shorter[0]) >= fragment_count / SHORTENED_TIME_RATIO:
+                return shorter
         return schedule, draft
 
     def _schedule_uplinks(
@@ -287,10 +306,13 @@ class RestorationPlanner:
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """An epoch without a round has no updates to collect again."""
 
-    def _compute_uplink_s(self, snapshot: PlannerInput) -> float:
+    def _compute_tile_uplink_s(self) -> float:
         rate_bps = get_ground_rate(self._world, self._world.uplink_rate_bps, is_uplink=True)
+        return 8 * self._scenario.data.tile_bytes / rate_bps
+
+    def _compute_uplink_s(self, snapshot: PlannerInput) -> float:
         tile_count = int(np.delete(snapshot.missing_counts, snapshot.possibly_leased, 0).sum())
-        return 8 * self._scenario.data.tile_bytes / rate_bps * tile_count
+        return self._compute_tile_uplink_s() * tile_count
 
     def _choose_duration(self, snapshot: PlannerInput) -> float:
         scenario = self._scenario
