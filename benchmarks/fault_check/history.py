@@ -120,6 +120,8 @@ def audit_first_step(
         hashes |= {item["decoded_hash"] for item in encodings if item["source_hash"] in hashes}
         is_valid = any(state[-2] in hashes for state in inputs)
         audit.require_valid(is_valid, "P3 first step input", epoch)
+    else:  # A kill can precede the flush of the StateStored event.
+        audit.counts["unverified_first_step_count"] += 1
 
 
 def audit_rewinds(audit: Audit, events: Events) -> None:

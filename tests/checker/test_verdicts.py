@@ -14,7 +14,6 @@ from support.recording import get_codes, split_hosts
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked, lock_file
 from orbital_rebalancer.checker.check import check_run
-from orbital_rebalancer.checker.history.history_files import is_partial_line
 from orbital_rebalancer.records import run_files
 from orbital_rebalancer.records.history import (
     Deleted,
@@ -28,6 +27,7 @@ from orbital_rebalancer.records.history import (
     Trained,
     UnscheduledFault,
     encode_events,
+    is_partial_line,
     read_events,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory

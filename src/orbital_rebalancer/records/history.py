@@ -409,10 +409,19 @@ def encode_events(events: Iterable[HistoryEvent]) -> bytes:
     return b"".join([b'%b,"crc":"%08x"}\n' % (body, zlib.crc32(body)) for body in bodies])
 
 
-def has_whole_checksum(line: bytes) -> bool:
-    """Return whether line has all the bytes that encode_events writes after the checksum's key."""
-    _, key, suffix = line.removesuffix(b"\n").rpartition(_CHECKSUM_KEY)
-    return bool(key) and len(suffix) >= _CHECKSUM_SUFFIX_BYTES
+def is_partial_line(line: bytes) -> bool:
+    """Whether line is the start of a JSON value, as a killed writer leaves it."""
+    text = line.removesuffix(b"\n")
+    _, key, checksum = text.rpartition(_CHECKSUM_KEY)
+    if key and len(checksum) >= _CHECKSUM_SUFFIX_BYTES:
+        return False  # Without its last quote, a whole line would be the start of a string.
+    for suffix in (b"", b"0"):  # A number that is cut after its sign or point needs a digit.
+        try:
+            msgspec.json.decode(text + suffix, type=msgspec.Raw)
+        except msgspec.DecodeError as error:
+            if "truncated" in str(error):
+                return True
+    return False
 
 
 def decode_event(line: bytes) -> AnyEvent:

@@ -61,9 +61,7 @@ def test_cluster_recovers_from_fault(start_run, tmp_path, kind, aggregator):
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
 
-@pytest.mark.parametrize(
-    "kind", [kind for kind in FAULT_KINDS if kind not in ("partition", "link_drop")]
-)
+@pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_job_recovers_from_fault_of_the_leader_that_auto_chooses(start_launcher, tmp_path, kind):
     """If sat0 leads, its outage causes a succession instead of silencing it."""
     settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])

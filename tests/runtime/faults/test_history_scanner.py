@@ -1,5 +1,6 @@
 """A launcher reports each fault of its history once, and all of them again after a restart."""
 
+import itertools
 import os
 from contextlib import closing
 
@@ -7,7 +8,7 @@ import msgspec
 import pytest
 from support.orbit_jobs import wrap_function
 
-from orbital_rebalancer.records.history import Recovered, Stored, UnscheduledFault
+from orbital_rebalancer.records.history import Recovered, Stored, UnscheduledFault, encode_events
 from orbital_rebalancer.runtime.faults import history_scanner
 from orbital_rebalancer.runtime.faults.history_scanner import HistoryScanner
 from orbital_rebalancer.runtime.files.history_writer import HistoryWriter
@@ -133,3 +134,25 @@ def test_snapshot_of_other_events_or_code_is_ignored(long_history, read_byte_cou
     faults = start_scanner(long_history, 3, "code" if change_files else "other").read_new_faults()
     assert sum(read_byte_counts) == count_history_bytes(long_history)
     assert faults == start_scanner(long_history, 3, snapshot_key="").read_new_faults()
+
+
+def test_inverted_bit_in_the_line_of_a_fault_keeps_the_count(tmp_path):
+    """The line counts as the damage that it shows. A NUL byte is taken for a power loss."""
+    events = (
+        UnscheduledFault("sat0", "killed"),
+        Stored(0, 1, [(0, 1)], 9),
+        UnscheduledFault("a", "b"),
+    )
+    append_events(path := tmp_path / "host-0-1.jsonl", *events)
+    content = path.read_bytes()
+    for index, bit in itertools.product(range(1, content.index(b"\n", 1)), range(8)):
+        if (value := content[index] ^ 1 << bit) not in b"\0\n":
+            path.write_bytes(content[:index] + bytes([value]) + content[index + 1 :])
+            assert len(HistoryScanner(path, 0, ["sat0"]).read_new_faults().unscheduled) == 2
+
+
+def test_partial_lines_and_holes_are_no_faults(tmp_path):
+    line = encode_events([UnscheduledFault("sat0", "killed")])
+    lines = [line[:stop] for stop in range(len(line) - 1)] + [bytes(9) + line[9:]]
+    (path := tmp_path / "host-0-1.jsonl").write_bytes(b"\n".join(lines))
+    assert not HistoryScanner(path, 0, ["sat0"]).read_new_faults()

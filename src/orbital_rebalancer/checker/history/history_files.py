@@ -20,7 +20,7 @@ from orbital_rebalancer.records.history import (
     EVENT_DECODER,
     HistoryEvent,
     decode_event,
-    has_whole_checksum,
+    is_partial_line,
 )
 from orbital_rebalancer.records.run_files import translate_errors
 
@@ -35,20 +35,6 @@ class _DecodedBlock(NamedTuple):
     """Its locations are the (offset, length) of each event's line."""
     findings: Findings
     ends_at_hole: bool
-
-
-def is_partial_line(line: bytes) -> bool:
-    """Whether line is the start of a JSON value, as a killed writer leaves it."""
-    if has_whole_checksum(line):  # Without its last quote, it would be the start of a string.
-        return False
-    text = line.removesuffix(b"\n")
-    for suffix in (b"", b"0"):  # A number that is cut after its sign or point needs a digit.
-        try:
-            msgspec.json.decode(text + suffix, type=msgspec.Raw)
-        except msgspec.DecodeError as error:
-            if "truncated" in str(error):
-                return True
-    return False
 
 
 def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:

@@ -1,13 +1,14 @@
 """Reads the faults from history files while they grow."""
 
 import contextlib
+import heapq
 import mmap
 import pickle
 import re
 import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -16,7 +17,13 @@ from orbital_rebalancer.base.checksums import ChecksumError
 from orbital_rebalancer.execution.fault_collector import EVENT_TYPES, FaultCollector
 from orbital_rebalancer.records.facts import Faults
 from orbital_rebalancer.records.fault_set import FaultSet
-from orbital_rebalancer.records.history import HistoryEvent, decode_event
+from orbital_rebalancer.records.history import (
+    AnyEvent,
+    HistoryEvent,
+    UnscheduledFault,
+    decode_event,
+    is_partial_line,
+)
 from orbital_rebalancer.runtime.files.history_writer import get_start_id
 from orbital_rebalancer.runtime.hosts.host import Host
 from orbital_rebalancer.storage.log_snapshots import read_snapshot_file, write_snapshot_file
@@ -27,27 +34,46 @@ SNAPSHOT_INTERVAL_FACTOR = 8
 _HASHED_TAIL_BYTES = 2**12
 
 
+def _build_prefix_pattern(types: Iterable[type[HistoryEvent]]) -> bytes:
+    names = "|".join(event_type.__name__ for event_type in types)
+    return rf'\{{"event":"(?:{names})"'.encode()
+
+
+_UNKNOWN_LINE_PATTERN = re.compile(rb"\n(?!%b).+" % _build_prefix_pattern(get_args(AnyEvent)))
+
+
 def find_events(
-    path: Path, types: Iterable[type[HistoryEvent]], offset: int = 0
+    path: Path, types: Collection[type[HistoryEvent]], offset: int = 0
 ) -> tuple[Iterator[Any], int]:
     """Return the events of types in the complete lines from offset on, and the end of those lines.
 
-    The other events are not decoded.
+    The other events are not decoded. If types has UnscheduledFault, one stands for each damaged
+    line that may have been among the events.
     """
     if path.stat().st_size <= offset:
         return iter(()), offset
-    names = "|".join(event_type.__name__ for event_type in types)
-    line_pattern = re.compile(rf'\{{"event":"(?:{names})".*'.encode())
+    line_pattern = re.compile(_build_prefix_pattern(types) + b".*")
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
         end = max(data.rfind(b"\n", offset) + 1, offset)
-        return _decode_lines(line_pattern.findall(data, offset, end)), end
+        if UnscheduledFault not in types:
+            return _decode_lines(line_pattern.findall(data, offset, end), False), end
+        matches = heapq.merge(
+            line_pattern.finditer(data, offset, end),
+            _UNKNOWN_LINE_PATTERN.finditer(data, max(offset - 1, 0), end),
+            key=re.Match.start,
+        )
+        return _decode_lines([match[0].lstrip(b"\n") for match in matches], True), end
 
 
-def _decode_lines(lines: list[bytes]) -> Iterator[HistoryEvent]:
+def _decode_lines(lines: list[bytes], reports_damage: bool) -> Iterator[HistoryEvent]:
     for line in lines:
-        # A killed process leaves a partial line, and `check` reports a damaged one.
-        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ChecksumError):
+        try:
             yield decode_event(line)
+        except (msgspec.DecodeError, UnicodeDecodeError, ChecksumError) as error:
+            # A killed process leaves a partial line, and a power loss leaves NUL bytes.
+            is_cut = is_partial_line(line) or b"\0" in line
+            if reports_damage and not (is_cut or isinstance(error, msgspec.ValidationError)):
+                yield UnscheduledFault("the history", "a line is damaged")
 
 
 class _ReadPrefix(NamedTuple):
