@@ -193,6 +193,11 @@ class RestorationPlanner:
         require_ground_contacts(self._world, snapshot)
         duration_s = self._choose_duration(snapshot)
         schedule, draft = self._schedule_shortest(snapshot, duration_s, MIN_EPOCH_S)
+        if self._target_s is None and not len(schedule.transfers) and duration_s > MIN_EPOCH_S:
+            # The training waits, and no owner needs the time of an uplink before it has answered.
+            shorter = self._schedule_uplinks(snapshot, MIN_EPOCH_S)
+            if len(shorter[0].hops) >= len(schedule.hops):
+                schedule, draft = shorter
         if snapshot.epoch % 2 and (
             probes := draft_probe_epoch(
                 self._world, snapshot, draft, draft.forest.deadline_s, self._scenario.seed
