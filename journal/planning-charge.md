@@ -29,6 +29,9 @@ These are CPU seconds of `orbit.toml` with a Dirichlet skew, on a shared Intel X
 The solve's charge fits within a third above its minimum. The search's charge fits a search that rolls out no move. **One that rolls out moves is undercharged**, by up to ten times in a split mesh.
 That is about 10 s once in a job of 2,000 s.
 
+That is still open, with an expected failure in `tests/known_issues/test_search_charge.py`. With 6 and with 72 satellites, the first search of `planned` took 2.2 s and 1.9 s of CPU time, and that of `none` 0.2 s and 0.3 s.
+All four were charged 1 s. `Rollout.work` would give a repeatable charge, but each roll-out starts from the time at which its own search ends, and every published time of `planned` would change. It was not tried.
+
 The minimum of 1 s overcharges small solves. It keeps every result up to 17,000 cells as it was, and covers the uncharged scheduling of each epoch in part.
 Regions bound the solve, so even 100,000 satellites with 62 classes are charged only 23 s in orbit, far inside the 4-minute window.
 

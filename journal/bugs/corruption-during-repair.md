@@ -1,7 +1,8 @@
 # A store kept a tile that its own repair had read as corrupt
 
 **Found by** two simulator seeds: 7000002 at 7aef3d7d, and seed 24 with an unmerged change to the journal's scrub.
-Both gave `tile-lost`: "satellite 5 had no disk fault, but lost 1 tiles". Seed 7000107 at 377bc6f2 was suspected too, but it fails only the bound of 60 epochs.
+Both gave `tile-lost`: "satellite 5 had no disk fault, but lost 1 tiles". Seeds 9042102 and 14042054 at e1877450 had the same cause, and these two and the first pass at their commits with this fix alone.
+Seed 7000107 at 377bc6f2 was suspected too, but it fails only the bound of 60 epochs.
 
 **Cause.** After it has found a corrupt reference, a store reads all of segment 0 to look for lost sectors. It ignored every other corrupt reference in that read. A bit that had flipped since the
 verification therefore went unreported: the `Recovered` event listed its tile, and used up the simulator's record of the fault. Two epochs later a read set the tile aside, without a fault to explain that.

@@ -25,6 +25,6 @@ read as before, since format 8 has none. That hides no single error: if the key 
 
 At that rate, 600 satellites spend about 4 ms of CPU time more in a round, in total. There is no further write or sync.
 
-**What remains.** A damaged event is lost, not repaired. If it is a fault that no leader has logged yet, the summary omits it, and only `check` shows the damage.
+**What remains.** A damaged event is lost, not repaired. It [counts as a fault](damaged-line-hides-fault.md).
 
 **Tests.** `test_no_inverted_bit_changes_an_event` in `tests/runtime/files/test_history_writer.py`, and `test_changed_digit_fails_the_checksum_of_its_line` in `tests/checker/history/test_history_files.py`.

@@ -42,6 +42,7 @@ One rule had to admit a new case. A satellite may delete an unreported capture i
 - The test of a budget after a lost leader again verifies who is silent, and that the leader does not return.
 - The start seeds 8008031 and 8003909 pass even with their bugs put back, because compaction added random draws.
   `test_continuation_holds_its_limits_and_a_unique_leader_id` fails without the limits or the id in a `Continuation`.
+  `tests/runs/test_concurrent_reopening.py` scripts both orders of the first seed's race.
 - The fault audit did not verify the first step after a lease or a rescue. It now compares its input with the stored
   version. `test_check_finds_a_first_step_from_another_model` shows that `check` already did.
 

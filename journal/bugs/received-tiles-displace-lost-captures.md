@@ -18,4 +18,8 @@ The committed chain then has more tiles than the store can hold, so some must be
 | Leave the surplus unreported | All later captures would be unreported too, since a report covers consecutive numbers. Not tried. |
 | Keep the receipts of undecided forks outside the store, and reserve their storage | It would prevent the case of the forks, for a sync with each receipt and a new rule for skips in `check`. Not built. |
 
+**Why the third option was not built on a second look.** It keeps no further image. Once the chain owns more tiles than the store can hold, some tile must be absent, so only prevention is left.
+To prevent that, the satellite must skip the same captures at once, and it must do so whichever fork wins. Today it loses them only if the fork with the missing tiles wins, and the summary then has the counts of a satellite that had known.
+So prevention would make the word "skipped" exact by skipping more images. What would help is to restore a missing tile to another satellite that has room, which changes the rules of ownership, or a separate count of the discarded captures.
+
 **Tests.** `test_received_tiles_do_not_take_the_storage_of_lost_captures` in `tests/protocol/satellite/test_capture.py`. `tests/known_issues/test_skipped_captures.py` is still expected to fail.

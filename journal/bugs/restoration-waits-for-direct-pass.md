@@ -25,4 +25,7 @@ at the end of the epoch. The epoch was then [shortened only to the end of its la
 **Cost.** One more plan for an epoch of restoration, and another for each time that it is shortened. A fleet without spare energy now spends it on rounds between the restorations,
 so fewer tiles can be back at the horizon, as in the fourth row.
 
-**Test.** `test_restoration_with_little_energy_does_not_wait_for_a_direct_pass` in `tests/runs/test_restoration_between_leases.py`.
+**A related case** was simulator seed 14542030. All owners of a missing class were silent, so an epoch could only probe them, but it took the 92 s of their uplinks. While the training waits, such an epoch now takes 30 s, unless it then has fewer hops.
+
+**Tests.** `test_restoration_with_little_energy_does_not_wait_for_a_direct_pass` in `tests/runs/test_restoration_between_leases.py`, and
+`test_training_does_not_wait_for_the_uplink_time_of_a_silent_owner` in `tests/protocol/ground/test_relayed_restoration.py`.

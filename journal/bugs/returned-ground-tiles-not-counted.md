@@ -10,6 +10,8 @@ returned to the ground was in neither group. The first guess was that only a ret
 
 `check` had verified only that `lost_tile_count` is the sum of its three parts, so this bug passed. It now counts the losses of every owner from the log, in summaries from format 9 on.
 
+The independent test of the commands then found that the report's tables `tiles` and `fault-effects` omitted the ground's losses, as did its sentence on the missing tiles. They now use the summary's totals of the ground.
+
 **The audit's two other complaints were its own mistakes.**
 
 | Complaint | Finding | Rule now |

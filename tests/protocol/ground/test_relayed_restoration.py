@@ -1,6 +1,8 @@
-"""A restoration whose route has more hops than a plan on a slow uplink has slack for."""
+"""The rows and the time that a plan reserves for a restoration."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.orbit_jobs import (
     build_cluster,
     build_fault,
@@ -10,6 +12,8 @@ from support.orbit_jobs import (
     write_contacts,
 )
 
+from orbital_rebalancer.planning.restoration_planner import MIN_EPOCH_S, RestorationPlanner
+from orbital_rebalancer.protocol.state.committed_state import CommittedState
 from orbital_rebalancer.records.log import Commit
 
 pytestmark = pytest.mark.simulated
@@ -40,3 +44,20 @@ def test_rounds_reserve_rows_for_a_restoration_along_a_line(tmp_path, has_own_up
     assert get_violation_codes(cluster) == set()
     assert any(len(commit.lost) for commit in list_records(cluster, Commit))
     assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+def test_training_does_not_wait_for_the_uplink_time_of_a_silent_owner(tmp_path):
+    """The 40 tiles of sat1 need 64 s on an uplink, but the epoch can only probe that satellite."""
+    job = build_mesh_job(tmp_path, **{"data.tile_bytes": 2e8, "training.horizon_s": 3000})
+    snapshot = CommittedState.from_genesis(job.build_leader_config(0).genesis).build_snapshot()
+    is_owner = np.arange(4) == 1
+    missing_counts = snapshot.held_counts * is_owner[:, None]
+    snapshot = replace(
+        snapshot,
+        held_counts=snapshot.held_counts - missing_counts,
+        missing_counts=missing_counts,
+        silent=is_owner,
+    )
+    schedule = RestorationPlanner(job.scenario, job.world, None).schedule_epoch(snapshot)
+    assert 1 in schedule.hops["target"]
+    assert schedule.deadline_s <= MIN_EPOCH_S
