@@ -28,5 +28,5 @@ def test_search_is_charged_for_its_rollouts(monkeypatch):
         step_counts.append(0)
         starts_s.append(job.planner.schedule_epoch(snapshot).hops["start_s"].min())
     with guard_setup():
-        assert step_counts[1] > step_counts[0]
-    assert starts_s[1] > starts_s[0]
+        assert step_counts[1] > 2 * step_counts[0]
+    assert starts_s[1] > 2 * starts_s[0]
