@@ -15,6 +15,13 @@ ORBIT = {
     "training.tiles_per_s": 2,
 }
 """A round takes 16 s, and a cycle 32 s."""
+SHORT_CYCLES = ORBIT | {
+    "data.tiles_per_satellite": 400,
+    "training.model_bytes": 1e7,
+    "training.samples_per_round": 16,
+    "training.target_accuracy": 0.5,
+}
+"""A round takes 8 s, and a cycle 10 s."""
 FEDBUFF = {
     "training.algorithm": "fedbuff",
     "training.buffer_size": 1,

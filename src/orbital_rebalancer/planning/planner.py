@@ -26,6 +26,7 @@ from orbital_rebalancer.planning.forecast.snapshots import (
     delay_snapshot,
 )
 from orbital_rebalancer.planning.leadership.bundle_routing import find_ground_end_s
+from orbital_rebalancer.planning.leadership.isolation import MIN_PROBE_EPOCH_COUNT
 from orbital_rebalancer.planning.leadership.lease_planner import (
     build_idle_schedule,
     build_lease_schedule,
@@ -653,12 +654,14 @@ class Planner:
         plan = FlowPlan.from_bytes(flows.payload) if flows else FlowPlan()
         displaced_satellites = flows.displaced_satellites if flows else ()
         reservation = self.redistributor.reserve_resources(plan, displaced_satellites, snapshot)
+        draft = None
+        if state.is_training:
+            draft = self._draft_around_faults(snapshot, state, reservation)
         # While the ground probes for the next leader, one of its slow rounds would delay the lease.
         is_probing = snapshot.leader is None and state.decision.action.is_in_orbit
-        may_train = state.is_training and not (
-            is_probing and state.path.isolation and not state.path.leaders
-        )
-        draft = self._draft_around_faults(snapshot, state, reservation) if may_train else None
+        if draft and is_probing and (isolation := state.path.isolation) and not state.path.leaders:
+            max_round_s = isolation.probe_s / MIN_PROBE_EPOCH_COUNT
+            draft = draft if draft.forest.deadline_s <= start_s + max_round_s else None
         budget = self._get_round_budget(state)
         redraft = partial(self._draft_round, state=state, reservation=reservation)
         is_skipped = draft is not None and self._should_skip_round(snapshot, state, draft, plan)

@@ -184,7 +184,7 @@ class ProgressOracle:
         step_size = 1
         if self._training.is_asynchronous and satellite is None:
             step_size = self._training.get_buffer_size(world.satellite_count)
-        for interval_s in self._exclude_leader_waits(planned, snapshots, start_s, end_s):
+        for interval_s in self._exclude_leader_waits((working, planned), snapshots, start_s, end_s):
             time_s = max(committed.time_s, interval_s[0])
             arguments = committed.predict_idle_levels(world.energy, time_s), interval_s
             counts = {node: working.count_cycles(node, *arguments) for node in sorted(trainers)}
@@ -202,17 +202,19 @@ class ProgressOracle:
 
     @staticmethod
     def _exclude_leader_waits(
-        planned: CycleModel, snapshots: list[_Snapshot], start_s: float, end_s: float
+        models: tuple[CycleModel, ...], snapshots: list[_Snapshot], start_s: float, end_s: float
     ) -> Iterator[tuple[float, float]]:
         """Yield the parts of the interval in which no leader awaits its first way to a station.
 
-        Until then, the ground cannot tell that leader from one that has failed.
+        Until then, the ground cannot tell that leader from one that has failed. models has the
+        contacts with and without the faults, since a failed leader has a way only in the latter.
         """
         leaders, first_s = set[int](), start_s
         for snapshot in snapshots:
             time_s = max(snapshot.time_s, first_s)
             for leader in sorted(snapshot.leaders - leaders):
-                if (contact_s := planned.find_delayed_delivery_s(leader, time_s)) is not None:
+                times_s = (model.find_delayed_delivery_s(leader, time_s) for model in models)
+                if contact_s := max(filter(None, times_s), default=None):
                     if start_s < time_s:
                         yield start_s, time_s
                     start_s = max(start_s, contact_s)
