@@ -16,16 +16,26 @@ CLAUSES = {
     "disconnected_rescuer": "after a refusal, a rescuer may start beside the leader",
     "refusing_gateways": "the planner expects a Grant to cross the gateways that have refused",
     "repeated_refusal": "only the first refusal leads to a rescuer",
+    "busy_rescuer_answers": "a rescuer that a plan still occupies is silent until that has ended",
+    "committed_suspects": "a suspect of the committed state never becomes a rescuer",
     "probe_rotation": "the ground probes only the last leader or rescuer",
 }
 """By name, the behaviour without the clause."""
-PROGRESS_CLAUSES = ("refused_probe", "refusing_gateways", "repeated_refusal", "probe_rotation")
+PROGRESS_CLAUSES = (
+    "refused_probe",
+    "refusing_gateways",
+    "repeated_refusal",
+    "committed_suspects",
+    "probe_rotation",
+)
 UNSENT, REFUSED, ACCEPTED = range(3)
 
 
 class ProbeState(NamedTuple):
     groups: tuple = ()
     gateways: frozenset = frozenset()
+    committed_suspects: tuple = ()
+    """They have recovered, but only a leader's probe could show that."""
     crashed: frozenset = frozenset()
     has_stations: bool = True
     leaders: frozenset = frozenset({0})
@@ -33,6 +43,8 @@ class ProbeState(NamedTuple):
     probe: int = UNSENT
     suspects: tuple = ()
     refusing: frozenset = frozenset()
+    busy: frozenset = frozenset()
+    """The rescuers that have a Grant, but have not answered it."""
     is_leased: bool = True
     fault_count: int = 0
 
@@ -54,10 +66,12 @@ class ProbeModel:
                 if all(groups[group] == group for group in groups):
                     for flags in product((False, True), repeat=count):
                         gateways = tuple(index for index in self.satellites if flags[index])
-                        yield self.choose_fleet, groups, gateways
+                        for suspects in (), (count - 1,):
+                            yield self.choose_fleet, groups, gateways, suspects
             return
         yield from ((self.toggle_crash, satellite) for satellite in self.satellites)
         yield (self.toggle_stations,)
+        yield from ((self.begin_epoch, satellite) for satellite in sorted(state.busy))
         yield from self.list_ground_actions(state)
 
     def list_ground_actions(self, state):
@@ -70,8 +84,10 @@ class ProbeModel:
         else:
             yield from ((self.handle_timeout, item) for item in self.list_rescuers(state) or [-1])
 
-    def choose_fleet(self, state, groups, gateways):
-        state = state._replace(groups=groups, gateways=frozenset(gateways))
+    def choose_fleet(self, state, groups, gateways, suspects):
+        state = state._replace(
+            groups=groups, gateways=frozenset(gateways), committed_suspects=suspects
+        )
         return state if self.list_gateways(state, 0) else None
 
     def toggle_crash(self, state, satellite):
@@ -80,7 +96,11 @@ class ProbeModel:
         if fault_count > self.bounds.fault_count:
             return None
         crashed, leaders = state.crashed ^ {satellite}, state.leaders - {satellite}
-        return state._replace(crashed=crashed, leaders=leaders, fault_count=fault_count)
+        state = state._replace(busy=state.busy - {satellite}, fault_count=fault_count)
+        return state._replace(crashed=crashed, leaders=leaders)
+
+    def begin_epoch(self, state, satellite):
+        return state._replace(busy=state.busy - {satellite}, leaders=state.leaders | {satellite})
 
     def toggle_stations(self, state):
         return state._replace(has_stations=not state.has_stations)
@@ -107,7 +127,13 @@ class ProbeModel:
         return state._replace(probe=REFUSED, refusing=state.refusing | gateways)
 
     def list_rescuers(self, state):
-        excluded = {*state.suspects, state.watched}
+        rescuers = self.list_candidates(state, state.committed_suspects)
+        if rescuers or state.probe == ACCEPTED or self.removed_clause == "committed_suspects":
+            return rescuers
+        return self.list_candidates(state, ())
+
+    def list_candidates(self, state, committed_suspects):
+        excluded = {*state.suspects, *committed_suspects, state.watched}
         if self.removed_clause not in ("refusing_gateways", "disconnected_rescuer"):
             excluded |= state.refusing
         return [
@@ -132,8 +158,13 @@ class ProbeModel:
         if not state.fault_count and state.groups[rescuer] == state.groups[0]:
             return Violation("an outage of the stations sends a rescuer to the leader's group")
         state = self.send_probe(state._replace(suspects=silent, watched=rescuer))  # the Grant
-        has_grant = state.probe == ACCEPTED and rescuer not in state.crashed
-        return state._replace(leaders=state.leaders | {rescuer}) if has_grant else state
+        if state.probe == REFUSED or rescuer in state.crashed:
+            return state
+        if any(self.is_reachable(state, satellite) for satellite in state.busy):
+            return Violation("the ground replaces a rescuer that runs and can be heard")
+        state = state._replace(busy=state.busy | {rescuer})
+        is_silent = self.removed_clause == "busy_rescuer_answers"
+        return state if is_silent else self.begin_epoch(state, rescuer)
 
     def may_rescue(self, state, rescuer, silent):
         if self.removed_clause == "refused_probe":

@@ -20,6 +20,7 @@ CLAUSES = """
     newest_heartbeat named_branch commit_reviews_watch heartbeat_per_fork abandoned_fork_yields
     repeated_uplink refused_probe refusal_keeps_lease disconnected_rescuer refusing_gateways
     repeated_refusal probe_rotation own_probation heard_probation probation_timeout
+    busy_rescuer_answers committed_suspects
 """.split()  # noqa: SIM905
 
 

@@ -106,8 +106,8 @@ def forbid_rescuers(patch):
     """Let the planner name no rescuer, so that the ground revokes the lease of a silent leader."""
 
     @wrap_function(patch, GrantSender, "plan_rescue")
-    def plan_rescue(original, sender, suspects):
-        result = yield from original(sender, suspects)
+    def plan_rescue(original, sender, *arguments):
+        result = yield from original(sender, *arguments)
         return replace(result, schedule=replace(result.schedule, successor=None))
 
 

@@ -14,7 +14,7 @@ from support.orbit_scripts import list_parcels, write_rows
 
 from orbital_rebalancer.protocol.orbit import bundle_forwarder
 from orbital_rebalancer.protocol.orbit.bundle_forwarder import BundleForwarder
-from orbital_rebalancer.protocol.orbit.calls import Acknowledge, get_posting_time_ms
+from orbital_rebalancer.protocol.orbit.calls import Acknowledge, Parcel, get_posting_time_ms
 from orbital_rebalancer.protocol.orbit.failure_records import (
     MAX_RECORD_COUNT,
     OUTAGE_RETENTION_S,
@@ -22,7 +22,7 @@ from orbital_rebalancer.protocol.orbit.failure_records import (
     list_recoveries,
     merge_failures,
 )
-from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue
+from orbital_rebalancer.protocol.orbit.parcel_outbox import BundleQueue, ParcelOutbox
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.log import Succession
@@ -134,6 +134,16 @@ def test_bundle_that_is_posted_again_reaches_a_receiver_that_has_lost_it(tmp_pat
         origin.discard_parcels([parcel])
         assert relay_parcel(parcel)
         assert not relay_parcel(replace(parcel, copy=1))
+
+
+@pytest.mark.parametrize(("checkpoint", "is_dropped"), [("0-9000-1", False), ("0-11000-1", True)])
+def test_relay_drops_a_grant_that_precedes_a_committed_checkpoint(checkpoint, is_dropped):
+    """The ground could not commit the fork that it would start."""
+    queue = BundleQueue(clock_s=20.0)
+    outbox = ParcelOutbox(1, 4, queue, {})
+    outbox.enqueue_parcel(Parcel("4-10000-1", "Grant", 0, 1, 2, 1e4, 0, (0,), 30.0, 1), b"")
+    outbox.note_committed_checkpoint(checkpoint)
+    assert (queue.outbox == []) == is_dropped
 
 
 def test_records_expire_but_the_last_outage_is_retained():

@@ -8,6 +8,7 @@ from support.orbit_jobs import (
     build_fault,
     build_mesh_job,
     get_violation_codes,
+    list_records,
     run_job,
     wrap_function,
     write_contacts,
@@ -17,9 +18,12 @@ from support.orbit_scripts import (
     list_parcels,
     list_rescues_s,
     list_successions,
+    run_planned_job,
     write_rows,
 )
 from support.table_jobs import ORBIT_JOB, build_crosslink, build_mesh, build_pass, run_scenario
+
+from orbital_rebalancer.records.log import Succession
 
 NO_MOVES = {"planner.policy": "none"}
 
@@ -62,6 +66,29 @@ def test_rescuer_under_a_station_keeps_its_lease(tmp_path):
     settings = ORBIT_JOB | {"training.horizon_s": 4000, "training.target_accuracy": 0.8}
     faults = [(30, "crash", "leader", 300)]
     assert run_scenario(tmp_path, settings, contacts=contacts, faults=faults).reached_target
+
+
+@pytest.mark.simulated
+def test_rescuer_that_a_plan_still_occupies_answers_its_grant(tmp_path):
+    """A round takes 80 s. The leader crashes while the second one's heartbeat awaits a pass."""
+    rows = [f"gs0,sat{index},{times},1e9" for index in range(4) for times in ("0,70", "100,9000")]
+    settings = NO_MOVES | {"training.tiles_per_s": 0.2, "training.horizon_s": 200}
+    job = build_mesh_job(tmp_path, **write_contacts(tmp_path, rows), **settings)
+    cluster = run_planned_job(job, [build_fault("crash", (0,), 95, 9000)])
+    (rescue_s,), rescuer = list_rescues_s(cluster), list_records(cluster, Succession)[-1]
+    assert rescuer.time_s > rescue_s + 30
+
+
+@pytest.mark.processes
+def test_checkpoint_holder_follows_a_rescuer_that_has_not_answered(tmp_path):
+    """The planner would name the eight crashed satellites one after another, until 164 s."""
+    contacts = [*build_mesh(range(8)), build_crosslink(7, 8), *build_mesh(range(8, 12))]
+    faults = [(40, "crash", ";".join(f"sat{index}" for index in range(8)), 9000)]
+    settings = ORBIT_JOB | {"training.horizon_s": 150}
+    result = run_scenario(
+        tmp_path, settings, contacts=[*contacts, build_pass(0, 11)], faults=faults
+    )
+    assert result.summary["round_count"] > 3
 
 
 @pytest.mark.simulated

@@ -111,6 +111,10 @@ def is_isolation_unconfirmed(world: World, snapshot: PlannerInput, isolation: Is
         return False
     if snapshot.time_s >= isolation.first_review_s + _compute_review_interval(isolation):
         return False
+    return _has_better_group(world, snapshot, isolation)
+
+
+def _has_better_group(world: World, snapshot: PlannerInput, isolation: Isolation) -> bool:
     *_, is_connected, is_unreachable = _split_fleet(world, snapshot, isolation)
     return _rank_group(snapshot, is_unreachable) > _rank_group(snapshot, is_connected)
 
@@ -126,7 +130,10 @@ def review_isolation(
         last = Isolation(last.return_count, follows_outage=True)
     if not (snapshot.silent.any() or last.follows_outage):
         return Isolation(last.return_count)
-    if last.unreachable or time_s < last.review_s < math.inf:
+    if last.unreachable:  # A probe epoch may have found them since.
+        is_isolated = _has_better_group(world, snapshot, last)
+        return last if is_isolated else Isolation(last.return_count)
+    if time_s < last.review_s < math.inf:
         return last
     # Two consecutive reviews must agree, since a short partition may contain one of them.
     interval_s = _compute_review_interval(last)

@@ -26,9 +26,16 @@ def review_decision(planner: EpochScheduler, snapshot: PlannerInput, state: Plan
     decision, has_lease = state.pending_decision or state.decision, snapshot.leader is not None
     is_outdated = decision.search_s is None or has_lease > decision.action.is_in_orbit
     is_outdated |= state.has_lease > has_lease
+    returned_count = decision.suspect_count - int(snapshot.silent.sum())
+    if decision.ends_lease and returned_count > 0:  # It has assumed that they never return.
+        state.decision = replace(state.decision, ends_lease=False)
+        state.pending_decision, is_outdated = None, True
     if snapshot.follows_outage:  # The lease protocol has dealt with that leader's failure.
         state.pace = replace(state.pace, lost_s=0.0)
     is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
+    is_due |= (
+        returned_count > len(snapshot.silent) - decision.suspect_count
+    )  # The fleet has doubled.
     is_due = is_due and not state.pending_decision and not _is_on_pace(planner, snapshot, state)
     had_lease, state.has_lease = state.has_lease, has_lease
     if has_lease or (decision.action.is_in_orbit and not (is_outdated or is_due)):

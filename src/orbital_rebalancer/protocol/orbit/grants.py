@@ -118,10 +118,14 @@ class GrantSender:
             for bundle, satellite, version in dict.fromkeys(state.checkpoint_holders)
             if version == committed.model_version
             and not (committed.suspects[satellite] or satellite in state.suspects)
+            and satellite not in state.refusing_relays
         ]
 
-    def plan_rescue(self, suspects: list[int]) -> Effects[PlanResult]:
-        """Return the epoch that would grant a new lease now. Only its successor is used."""
+    def plan_rescue(self, suspects: list[int], keeps_committed: bool) -> Effects[PlanResult]:
+        """Return the epoch that would grant a new lease now. Only its successor is used.
+
+        With keeps_committed, the silent satellites of the committed state are left out too.
+        """
         committed, time_s = self._log.committed, self._forwarder.time_s
         is_suspect = np.isin(np.arange(len(committed.silent)), suspects)
         present = replace_fields(
@@ -129,8 +133,8 @@ class GrantSender:
             epoch=self._log.journal.epoch,
             time_s=time_s,
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
-            silent=committed.silent | is_suspect,
-            suspects=committed.suspects | is_suspect,
+            silent=(committed.silent & keeps_committed) | is_suspect,
+            suspects=(committed.suspects & keeps_committed) | is_suspect,
         )
         has_kept_model = bool(self.list_checkpoint_holders())
         snapshot = replace(
@@ -147,13 +151,12 @@ class GrantSender:
     def prefer_checkpoint_holder(self, rescuer: int) -> Effects[int]:
         """Return rescuer, or a checkpoint holder that can lead much sooner.
 
-        While rounds lose updates, one that is connected to rescuer is preferred too, since each
-        further bundle of a rescue may be lost. A checkpoint holder needs only its Grant, and the
-        first of the list has passed the checkpoint to a station.
+        While rounds lose updates, or after two silent leaders, one that is connected to rescuer is
+        preferred too, since many satellites may be down. A checkpoint holder needs only its Grant,
+        and the first of the list has passed the checkpoint to a station.
         """
-        for _, checkpoint_holder in (
-            self.list_checkpoint_holders() if self._log.committed.loss_shares else ()
-        ):
+        has_many_failures = self._log.committed.loss_shares or len(self._state.suspects) > 1
+        for _, checkpoint_holder in self.list_checkpoint_holders() if has_many_failures else ():
             if checkpoint_holder == rescuer:
                 break
             if (yield from self.are_connected(checkpoint_holder, rescuer)):

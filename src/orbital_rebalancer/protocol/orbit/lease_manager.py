@@ -542,9 +542,9 @@ class LeaseManager:
         yield from self._schedule_rescue(schedule.successor, schedule.deadline_s)
         return True
 
-    def _plan_rescue(self) -> Effects[Schedule | None]:
+    def _plan_rescue(self, keeps_committed: bool = True) -> Effects[Schedule | None]:
         excluded = [*self._state.list_silent_leaders(), *self._state.refusing_relays]
-        return (yield from self._grants.plan_rescue(excluded)).schedule
+        return (yield from self._grants.plan_rescue(excluded, keeps_committed)).schedule
 
     def _choose_rescuer_elsewhere(self) -> Effects[bool]:
         """Return whether a group without a silent leader gets a rescuer, since no probe can leave.
@@ -555,6 +555,9 @@ class LeaseManager:
         if not state.is_refused:
             return False
         schedule = yield from self._plan_rescue()
+        if (schedule is None or schedule.successor is None) and self._log.committed.silent.any():
+            # Nothing else probes those during a lease.
+            schedule = yield from self._plan_rescue(keeps_committed=False)
         if schedule is None or schedule.successor is None:
             return False
         for leader in state.list_silent_leaders():

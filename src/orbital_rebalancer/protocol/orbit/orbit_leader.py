@@ -184,6 +184,7 @@ class OrbitLeader:
             free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
         if time_s < free_s:
             leader_state.due_s = free_s
+            yield from self._outbox.renew_heartbeat(free_s)  # The ground may await an answer.
             return True
         interrupted = get_open_plan(replica) if replica.has_open_plan else None
         yield from self._begin_leadership(plan)

@@ -174,11 +174,15 @@ class ParcelOutbox:
                 self.replace_parcel(parcel, [])
 
     def _is_outdated(self, parcel: Parcel) -> bool:
-        """Whether the ground has taken a checkpoint that makes parcel needless."""
+        """Whether the ground has taken a checkpoint that makes parcel needless.
+
+        An earlier Grant would start a fork that cannot be committed.
+        """
         checkpoint = self._queue.committed_checkpoint
         if parcel.is_checkpoint and parcel.destination == self._ground:
             return parcel.bundle == checkpoint or parcel.precedes_bundle(checkpoint)
-        return parcel.copy > 0 and not parcel.is_checkpoint and parcel.precedes_bundle(checkpoint)
+        is_dispensable = parcel.kind == "Grant" or (parcel.copy > 0 and not parcel.is_checkpoint)
+        return is_dispensable and parcel.precedes_bundle(checkpoint)
 
     def note_committed_checkpoint(self, checkpoint: str) -> None:
         """Drop the waiting parcels that the bundle checkpoint has outdated. See Acknowledge."""
