@@ -34,11 +34,13 @@ Each pass would begin with a failed session, which costs that pass's training.
 `ExchangeState.link_factors` keeps each measurement until the next one. A link that has failed, or that may be slow and has not been measured in this contact, first gets a poll.
 A satellite takes the route that can start first, then the one that failed least recently or never, then the fastest. An epoch ends when a faster route opens for a session that is under way.
 
-## A failure of this fix
+## Failures of this fix
 
 The independent test of the fixes added a station of 200 kbit/s between the passes of one of 1 Gbit/s. Each slow pass then carried a slice of an update whose rest waited for the fast pass anyway:
 54.7 Wh and 7 steps instead of 1.1 Wh and 14, and no step under a budget of 20 Wh. A tensor now waits if a pass that is at least four times as fast can carry all of its rest before the slower ones have.
 That also applies to uplinks, and only to contact tables, since computed stations have one rate. A station that has failed does not count.
+
+With separate contacts for the two directions, no poll can measure a link before it closes. After any slowdown, such a job only polled. These routes now use their stations' last measurements without a poll.
 
 ## Cost
 

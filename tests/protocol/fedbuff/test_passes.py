@@ -166,6 +166,13 @@ def test_measured_rates_outlast_the_time_between_passes(tmp_path):
     assert sum(any(commit.missed_hops) for commit in list_records(cluster, Commit)) == 1
 
 
+def test_slowed_one_way_contacts_need_no_poll(tmp_path):
+    """The uplink has closed before the downlink opens, so no report can measure either."""
+    contacts = [(0, 0, start_s, start_s + 30, 1e8, 0) for start_s in range(0, 3000, 500)]
+    contacts += [(0, 0, start_s, start_s + 30, 0, 1e8) for start_s in range(40, 3000, 500)]
+    assert count_updates(run_job(tmp_path, contacts, 3000, [build_slowdown(0.5)]))[0] >= 3
+
+
 def test_slowed_update_outlasts_an_epoch(tmp_path):
     """It takes 400 s, and training.contact_wait_s is shorter."""
     contacts = [(0, 0, 0, 9000, 1e8, 1e6)]

@@ -61,41 +61,44 @@ def list_routes(
     world: World, snapshot: PlannerInput, state: ExchangeState, end_s: float
 ) -> dict[int, list[Route]]:
     """Return each satellite's routes that open before end_s, in the order of their contacts."""
-    count, failed_links = world.satellite_count, set(snapshot.failed_links)
+    count = world.satellite_count
     links = get_links(world, snapshot.time_s, end_s)
     links = links.select(((links.source < count) != (links.target < count)) & (links.rate_bps > 0))
     uplinks: dict[int, list[Link]] = defaultdict(list)
     downlinks: dict[int, list[Link]] = defaultdict(list)
     rows = (Link(*row) for row in zip(*(column.tolist() for column in links), strict=True))
     for link in sorted(rows, key=lambda link: link.start_s):
-        if state.link_factors or failed_links:
-            link = _add_knowledge(link, snapshot, state, failed_links)
         (uplinks[link.target] if link.target < count else downlinks[link.source]).append(link)
-    return {key: _pair_links(uplinks[key], downlinks[key]) for key in sorted(uplinks)}
+    return {
+        key: _pair_links(uplinks[key], downlinks[key], snapshot, state) for key in sorted(uplinks)
+    }
 
 
-def _add_knowledge(
-    link: Link, snapshot: PlannerInput, state: ExchangeState, failed_links: set[tuple[int, int]]
-) -> Link:
+def _add_knowledge(link: Link, snapshot: PlannerInput, state: ExchangeState, is_pass: bool) -> Link:
+    """A report measures a link only in a two-way pass. Otherwise its station's rate counts."""
+    if not (state.link_factors or snapshot.failed_links):
+        return link
     nodes = satellite, station = min(link.source, link.target), max(link.source, link.target)
     factor, measured_s = state.link_factors.get(nodes, (1.0, -math.inf))
     report_s = float(state.clients["report_s"][satellite])
-    is_measured = report_s >= max(link.start_s, measured_s)
+    is_measured = is_pass and report_s >= max(link.start_s, measured_s)
     if is_measured and measured_s < report_s:  # A report lists every slow link that is open.
         factor = 1.0
-    has_failed = not factor or nodes in failed_links
+    has_failed = not factor or nodes in snapshot.failed_links
     factor = factor or 1.0
     if not is_measured:
         factor = min(factor, state.link_factors.get((station, station), (1.0,))[0])
     is_unanswered = measured_s > report_s
     return link._replace(
         factor=factor,
-        needs_poll=has_failed or (factor < 1 and not is_measured),
+        needs_poll=has_failed or (is_pass and factor < 1 and not is_measured),
         failure_s=max(measured_s, 0.0) if has_failed or is_unanswered else -math.inf,
     )
 
 
-def _pair_links(uplinks: list[Link], downlinks: list[Link]) -> list[Route]:
+def _pair_links(
+    uplinks: list[Link], downlinks: list[Link], snapshot: PlannerInput, state: ExchangeState
+) -> list[Route]:
     """Pair the two directions of each pass. A one-way contact pairs with any other contact."""
     routes = [Route(uplink, downlink) for uplink in uplinks for downlink in downlinks]
     passes = {
@@ -105,7 +108,11 @@ def _pair_links(uplinks: list[Link], downlinks: list[Link]) -> list[Route]:
         and max(uplink.start_s, downlink.start_s) < min(uplink.end_s, downlink.end_s)
     }
     paired = {link for route in passes for link in route}
-    return [route for route in routes if route in passes or not paired.issuperset(route)]
+    return [
+        Route(*(_add_knowledge(link, snapshot, state, route in passes) for link in route))
+        for route in routes
+        if route in passes or not paired.issuperset(route)
+    ]
 
 
 @lru_cache(maxsize=1)
@@ -140,7 +147,7 @@ def is_overtaken(
         if earlier_s @ links.rate_bps.clip(max=link.get_rate_bps(False)) >= bits:
             return False
         other = Link(*(column[index].item() for column in links))
-        other = _add_knowledge(other, snapshot, state, set(snapshot.failed_links))
+        other = _add_knowledge(other, snapshot, state, True)
         ends_s = np.minimum(reverse.end_s, other.end_s)
         usable_s = (ends_s - np.maximum(reverse.start_s, other.start_s)).max(initial=0.0)
         rate_bps = other.get_rate_bps(False)
