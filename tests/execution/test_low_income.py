@@ -11,7 +11,8 @@ from support.true_worlds import build_rate_fault, record_job
 
 from orbital_rebalancer.constellation.true_battery import TrueBattery
 from orbital_rebalancer.constellation.true_rates import FactorProfile
-from orbital_rebalancer.records.history import Debited, Sent, Trained
+from orbital_rebalancer.protocol.satellite import state_machine
+from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent, Sent, Trained
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
 SATELLITE = 1
@@ -113,3 +114,38 @@ def test_reserved_hop_pauses_during_a_shutdown(tmp_path):
     ]
     counts, _ = np.histogram(ends_s, [12, 24, 26, 29, 40])
     assert counts[0] > 0 == counts[2] < counts[3]
+
+
+def record_fall_after_checkpoint(directory):
+    """Return the parcels' debits before a fall of income, without and with it, and its run."""
+    settings = {
+        "energy.idle_w": 150,
+        "energy.initial_wh": 48.4,
+        "energy.battery_wh": 48.4,
+        "training.model_bytes": 1e9,
+        "training.horizon_s": 40,
+    }
+    job = build_mesh_job(directory, **settings)
+    healthy = record_job(job).events
+    parcels = (event for event in healthy if type(event) is ParcelSent)
+    checkpoint = next(item for item in parcels if item.kind == "Report" and item.tensor_byte_count)
+    fault_s = checkpoint.segments[-1][1] + 0.1
+    run = record_job(job, [build_rate_fault("low_income", (0, 1, 2, 3), fault_s, 150, 0.32)])
+    expected, actual = (
+        [event for event in events if type(event) is LoadDebited and event.loads[-1][1] < fault_s]
+        for events in (healthy, run.events)
+    )
+    return expected, actual, run
+
+
+@pytest.mark.simulated
+def test_parcel_does_not_depend_on_the_later_income(tmp_path):
+    expected, actual, run = record_fall_after_checkpoint(tmp_path)
+    assert actual == expected
+    assert run.check().violations == []
+
+
+@pytest.mark.simulated
+def test_check_finds_a_plan_that_draws_the_energy_of_a_parcel(tmp_path, monkeypatch):
+    monkeypatch.setattr(state_machine, "find_plan_stop_s", lambda *_: math.inf)
+    assert get_codes(record_fall_after_checkpoint(tmp_path)[2].check()) == {"below-reserve"}

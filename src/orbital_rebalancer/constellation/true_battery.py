@@ -57,6 +57,13 @@ class TrueBattery(Battery):
         loads = [*loads, *shortfalls]
         return super().debit_loads(level_wh, start_s, end_s, loads, prepaid_loads)[1]
 
+    def sum_unexpected_shortfall_wh(self, start_s: float, end_s: float) -> float:
+        """Return the income that is lost up to end_s because the factor falls after start_s."""
+        expected = self._factors.get_factor(start_s)
+        steps = self._factors.iterate_steps(start_s, end_s)
+        changes = ((first_s, stop_s, 1 + factor - expected) for first_s, stop_s, factor in steps)
+        return sum_later_energy_wh(self._list_shortfalls(changes), start_s)
+
     def debit_loads(
         self,
         level_wh: float,
@@ -84,9 +91,10 @@ class TrueBattery(Battery):
         end_s: float,
         loads: Sequence[Load],
         prepaid_loads: Sequence[Load],
+        withheld_wh: float = 0.0,
     ) -> float:
-        """Return the first time in the interval at which the satellite is shut down, or inf."""
-        shutdowns = self._simulate(level_wh, start_s, end_s, loads, prepaid_loads)[1]
+        """Return when the level would first fall below the reserve plus withheld_wh, or inf."""
+        shutdowns = self._simulate(level_wh, start_s, end_s, loads, prepaid_loads, withheld_wh)[1]
         return shutdowns[0][0] if shutdowns else math.inf
 
     def list_shutdowns(
@@ -111,6 +119,7 @@ class TrueBattery(Battery):
         end_s: float,
         loads: Sequence[Load],
         prepaid_loads: Sequence[Load],
+        withheld_wh: float = 0.0,
     ) -> tuple[float, list[tuple[float, float]]]:
         """Return the end level of debit_loads, and (start_s, end_s) of each shutdown in order."""
         income = self._iterate_income(start_s, end_s)
@@ -122,7 +131,7 @@ class TrueBattery(Battery):
             for time_s, step_w in ((first_s, power_w), (stop_s, -power_w))
         )
         level_wh += sum_later_energy_wh(prepaid_loads, start_s)
-        lowest_wh = min(self._reserve_wh, level_wh)
+        lowest_wh = min(self._reserve_wh + withheld_wh, level_wh)
         time_s, drain_w, shutdowns = start_s, 0.0, []
         for next_s, step_w in steps_w:
             next_wh = level_wh - drain_w * (next_s - time_s) / HOUR_S

@@ -103,6 +103,13 @@ class Job:
         return self.dataset.captures.list_initial_ranges() if self.dataset.captures else ()
 
     @cached_property
+    def _min_rate_bps(self) -> float:
+        if (rows := self.world.tables.topology.contact_rows) is not None:
+            return float(rows["rate_bps"].min(initial=np.inf))
+        links, ground = self.scenario.links, self.scenario.ground
+        return min(links.min_rate_bps, ground.rate_bps, self.world.uplink_rate_bps)
+
+    @cached_property
     def class_offsets(self) -> list[int]:
         return list(map(int, compute_class_offsets(self._id_counts)))
 
@@ -237,6 +244,7 @@ class Job:
             tile_bits=8 * self.scenario.data.tile_bytes,
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,
+            model_hop_s=8 * self.scenario.training.model_bytes / self._min_rate_bps,
             has_archive=self.scenario.ground.archive,
             is_asynchronous=self.scenario.training.is_asynchronous,
             is_link_open=is_link_open,

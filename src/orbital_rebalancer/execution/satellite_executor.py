@@ -275,7 +275,10 @@ class SatelliteExecutor:
         is_admitted, shutdown = self._environment.admit_effect(effect), self._shutdown
         if shutdown is None:
             return is_admitted
-        return is_admitted and not shutdown.start_s <= get_effect_time_s(effect) <= shutdown.end_s
+        stop_s = shutdown.start_s
+        if not isinstance(effect, effects.SaveAccount | SaveParts):
+            stop_s = min(stop_s, shutdown.plan_stop_s)
+        return is_admitted and not stop_s <= get_effect_time_s(effect) <= shutdown.end_s
 
     def execute_effect(self, effect: effects.Effect) -> Any:
         """Carry out one effect and return its result."""

@@ -89,6 +89,8 @@ class ShutDown(Effect, frozen=True):
 
     start_s: float
     end_s: float
+    plan_stop_s: float = math.inf
+    """From then up to end_s, only debits and parcels take place. See Account.allowance."""
 
 
 class SaveAccount(Effect, frozen=True):

@@ -193,6 +193,13 @@ class Account(msgspec.Struct, frozen=True, tag="account", omit_defaults=True):
     """The captures that it has stored, skipped or missed."""
     earlier_margin: tuple[float, float] | None = None
     """Like (margin_wh, margin_start_s), for the earlier plans. It is set only near the reserve."""
+    allowance: tuple[float, float] | None = None
+    """(forecast_wh, withheld_wh) that remain for loads outside the plan that ends at time_s.
+
+    It is set if the income can fall short, since margin_wh then depends on the later income.
+    forecast_wh is the margin under the income at margin_start_s. The plan stops rather than
+    draw withheld_wh.
+    """
 
 
 class Gauge(NamedTuple):

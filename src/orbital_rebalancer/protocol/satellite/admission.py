@@ -6,9 +6,11 @@ from typing import NamedTuple
 import msgspec
 
 from orbital_rebalancer.constellation.battery import Load as Load
+from orbital_rebalancer.constellation.battery import sum_later_energy_wh
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.true_battery import TrueBattery
+from orbital_rebalancer.planning.leadership.bundle_routing import MAX_FRAGMENT_S
 from orbital_rebalancer.protocol.messages import LeaseHeader, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop, Part
 from orbital_rebalancer.records.arrays import HopKind
@@ -19,6 +21,8 @@ EMPTY_ACCOUNT = Account(0, 0, b"", 0.0, 0.0, {})
 COMPETING_PLAN_TIMEOUT_S = 10.0
 EARLIER_MARGIN_S = 120.0
 """Account.earlier_margin starts anew after this time, which is that of four long parcels."""
+RELAYED_MODEL_COUNT = 4
+"""Account.allowance withholds the energy to relay this many models of the nominal size."""
 MAX_LOAD_KEY_COUNT = 12
 """More than the debits of one call of the time service."""
 
@@ -85,6 +89,35 @@ def find_shutdown_s(
     )
 
 
+def _compute_withheld_wh(
+    energy: EnergyModel, header: PlanHeader, model_hop_s: float, forecast_wh: float
+) -> float:
+    """Return the part of a plan's margin forecast_wh that parcels and a standby's step may need."""
+    assert header.lease is not None
+    duration_s = header.deadline_s - header.start_s + MAX_FRAGMENT_S  # A hop may begin earlier.
+    battery, relay_s = energy.battery, min(duration_s, RELAYED_MODEL_COUNT * model_hop_s)
+    energy_j = (battery.transmit_w + battery.receive_w) * relay_s
+    return min(forecast_wh, (energy_j + battery.compute_w * header.lease.step_s) / HOUR_S)
+
+
+def find_plan_stop_s(
+    energy: EnergyModel, tag: Tag, header: PlanHeader, debit: Debit, model_hop_s: float
+) -> float:
+    """Return when a fall of income leaves only what Account.allowance withholds, or inf.
+
+    A plan is executed before the hops that end within it, so it cannot depend on their energy.
+    """
+    battery = energy.battery
+    assert isinstance(battery, TrueBattery)
+    interval_s, loads = (header.start_s, header.deadline_s), debit.loads
+    if header.lease is None or not battery.sum_unexpected_shortfall_wh(*interval_s):
+        return math.inf
+    arguments = debit.level_wh, *interval_s, loads, _list_other_loads(debit.account, tag, loads)
+    forecast_wh = battery.forecast_margin_wh(*arguments)
+    withheld_wh = _compute_withheld_wh(energy, header, model_hop_s, forecast_wh)
+    return battery.find_shutdown_s(*arguments, max(withheld_wh, 0.0))
+
+
 def _list_other_loads(account: Account | None, tag: Tag, loads: list[Load]) -> list[Load]:
     prepaid_loads = _list_prepaid_loads(account, 0 if tag.attempt else tag.epoch)
     return [load for load in prepaid_loads if load not in loads]
@@ -131,10 +164,12 @@ def admit_actions(
     tag: Tag,
     header: PlanHeader,
     part: Part,
+    model_hop_s: float = math.inf,
 ) -> Debit | None:
     """Debit the most that energy, one satellite's model, allows. None if not even relaying.
 
     A plan that was debited before keeps its admission and is not debited again.
+    model_hop_s is that of SatelliteConfig.
     """
     satellite, bound_wh, hops, training = part.satellite, part.level_wh, part.hops, part.training
     lease, step_loads = header.lease, []
@@ -164,11 +199,14 @@ def admit_actions(
         end_level_wh, margin_wh = _integrate_loads(
             energy, account, level_wh, (header.start_s, end_s), loads
         )
-        expected_margin_wh = margin_wh
+        expected_margin_wh, allowance = margin_wh, None
         if isinstance(battery, TrueBattery):  # the satellite cannot know its later income
             expected_margin_wh = battery.forecast_margin_wh(
                 level_wh, header.start_s, end_s, loads, _list_prepaid_loads(account)
             )
+            if lease:
+                withheld_wh = _compute_withheld_wh(energy, header, model_hop_s, expected_margin_wh)
+                allowance = expected_margin_wh, withheld_wh
         if expected_margin_wh >= 0:
             if account is not None and account.time_s > end_s:
                 # A later amendment is already debited, from a bound that included this plan.
@@ -192,6 +230,7 @@ def admit_actions(
                 margin_wh=margin_wh,
                 margin_start_s=header.start_s,
                 earlier_margin=_extend_margin(energy, previous, header.start_s) if lease else None,
+                allowance=allowance,
                 compute_end_s=max(compute_ends_s),
             )
             return Debit(account, level_wh, admission, loads)
@@ -224,7 +263,10 @@ def _admit_repair(
     level_wh = next(iter(account.debits.values()))[0]
     debits = {**account.debits, header.plan_id: (level_wh, Admission.ALL)}
     extended = msgspec.structs.replace(account, term=tag.term, debits=debits)
-    if (debited := admit_loads(energy, extended, "", sorted(loads), account.time_s)) is None:
+    loads_in_order = sorted(loads)
+    known_s = loads_in_order[0][0]  # The first plan's ShutDown stops the amendment too.
+    debited = admit_loads(energy, extended, "", loads_in_order, account.time_s, known_s)
+    if debited is None:
         return None
     # Both fields serve the calls of the time service, and this debit belongs to a plan.
     debited = msgspec.structs.replace(
@@ -280,7 +322,9 @@ def apply_gauge(
         gauge = Gauge(time_s, lowest_wh.item(), 0.0, time_s, time_s)
     elif account and (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh):
         return msgspec.structs.replace(account, clock_s=max(account.clock_s, gauge.clock_s))
-    return msgspec.structs.replace(account or EMPTY_ACCOUNT, **gauge._asdict(), earlier_margin=None)
+    return msgspec.structs.replace(
+        account or EMPTY_ACCOUNT, **gauge._asdict(), earlier_margin=None, allowance=None
+    )
 
 
 def _drop_old_keys(starts_s: dict[str, float], time_s: float) -> dict[str, float]:
@@ -294,10 +338,31 @@ def _drop_old_keys(starts_s: dict[str, float], time_s: float) -> dict[str, float
     return dict(kept[-MAX_LOAD_KEY_COUNT:])
 
 
+def _compute_known_margin_wh(energy: EnergyModel, account: Account, known_s: float) -> float:
+    """Return what loads may draw before account.time_s, given the income up to known_s."""
+    if account.allowance is None:
+        return account.margin_wh
+    battery, (forecast_wh, withheld_wh) = energy.battery, account.allowance
+    assert isinstance(battery, TrueBattery)
+    interval_s = account.margin_start_s, min(max(known_s, account.margin_start_s), account.time_s)
+    forecast_wh -= battery.sum_unexpected_shortfall_wh(*interval_s)
+    if known_s >= account.time_s:
+        return max(forecast_wh, account.margin_wh)
+    return min(forecast_wh, max(withheld_wh, account.margin_wh))
+
+
 def admit_loads(
-    energy: EnergyModel, account: Account, key: str, loads: list[Load], time_s: float
+    energy: EnergyModel,
+    account: Account,
+    key: str,
+    loads: list[Load],
+    time_s: float,
+    known_s: float | None = None,
 ) -> Account | None:
-    """At time_s, debit loads that belong to no plan. Return None if they are unaffordable."""
+    """At time_s, debit loads that belong to no plan. Return None if they are unaffordable.
+
+    The decision uses the income up to known_s. By default, that is when the loads are complete.
+    """
     if key in account.load_starts_s:
         return account
     first_s = min(loads[0][0], time_s)
@@ -310,22 +375,32 @@ def admit_loads(
             margin_wh=math.inf,
             margin_start_s=first_s,
             earlier_margin=None,
+            allowance=None,
         )
+    if known_s is None:
+        known_s = max(time_s, *(load[1] for load in loads))
     # What the loads draw before account.time_s comes out of the margin of the earlier debits.
     # Before that margin began, the level was lower by at most the income since, unless
     # earlier_margin bounds it.
     start_s, end_s = account.time_s, max(account.time_s, time_s)
     earlier_j = sum(max(min(end, start_s) - start, 0) * power_w for start, end, power_w in loads)
     income_j = energy.sunlit_income_w.item() * max(account.margin_start_s - first_s, 0)
-    level_wh, margin_wh = _integrate_loads(
-        energy, account, account.level_wh - earlier_j / HOUR_S, (start_s, end_s), loads
-    )
-    margin_wh = min(margin_wh, account.margin_wh - earlier_j / HOUR_S)
+    level_wh = account.level_wh - earlier_j / HOUR_S
+    if allowance := account.allowance:  # A shutdown before start_s then begins earlier.
+        prepaid_wh = sum_later_energy_wh(_list_prepaid_loads(account), start_s)
+        level_wh = max(level_wh, min(account.level_wh, energy.reserve_wh.item() - prepaid_wh))
+        allowance = allowance[0] - earlier_j / HOUR_S, allowance[1] - earlier_j / HOUR_S
+    level_wh, margin_wh = _integrate_loads(energy, account, level_wh, (start_s, end_s), loads)
+    known_margin_wh = _compute_known_margin_wh(energy, account, known_s) - earlier_j / HOUR_S
+    if allowance is None or known_s >= start_s:
+        margin_wh = known_margin_wh = min(margin_wh, known_margin_wh)
+    else:
+        margin_wh = min(margin_wh, account.margin_wh - earlier_j / HOUR_S)
     if earlier_margin := account.earlier_margin:
         earlier_margin = earlier_margin[0] - earlier_j / HOUR_S, earlier_margin[1]
         if earlier_margin[0] >= 0 and earlier_margin[1] <= first_s:
             income_j = 0.0
-    if margin_wh < income_j / HOUR_S:
+    if known_margin_wh < income_j / HOUR_S:
         return None
     return msgspec.structs.replace(
         account,
@@ -333,6 +408,7 @@ def admit_loads(
         level_wh=level_wh,
         margin_wh=margin_wh,
         earlier_margin=earlier_margin,
+        allowance=allowance if end_s == start_s else None,
         clock_s=time_s,
         load_starts_s=_drop_old_keys(account.load_starts_s | {key: loads[0][0]}, time_s),
         prepaid_loads=[load for load in account.prepaid_loads + loads if load[1] > end_s],

@@ -68,6 +68,7 @@ from orbital_rebalancer.protocol.satellite.admission import (
     admit_loads,
     apply_gauge,
     find_competing_plan,
+    find_plan_stop_s,
     find_shutdown_s,
     get_start_level_wh,
     list_attempt_shutdowns,
@@ -140,6 +141,8 @@ class SatelliteConfig:
     compute_update: UpdateFunction = compute_update
     count_finished_samples: Callable[[Recipe, float, float], int | None] = lambda *_: None
     """For a past interval. It returns None unless the processor was throttled."""
+    model_hop_s: float = math.inf
+    """The time that a model of the nominal size needs on the job's slowest link."""
     has_archive: bool = True
     is_asynchronous: bool = False
     read_stale_releases: Callable[[], dict[int, Ranges]] = dict
@@ -558,7 +561,9 @@ class SatelliteMachine:
     ) -> Effects[tuple[float, Admission, list[Reservation]] | None]:
         """Return the level before the durable debit, the admission, and any tiles' reservation."""
         tag, header, satellite, account = plan.tag, plan.header, self.satellite, self._account
-        debit = admit_actions(self._config.energy, account, tag, header, part)
+        debit = admit_actions(
+            self._config.energy, account, tag, header, part, self._config.model_hop_s
+        )
         if debit is None:
             if header.lease and account:
                 yield from self._save_account(note_refusal(account, header), plan.time_s)
@@ -576,7 +581,12 @@ class SatelliteMachine:
             return None
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
         if self._config.energy.income_factors:
-            yield from self._watch_gauge(level_wh, (header.start_s, header.deadline_s), loads)
+            is_in_orbit = header.lease is not None and header.lease.leader is not None
+            # An amendment in orbit lies within the first plan, whose ShutDown stays in force.
+            if not is_in_orbit or header.plan_id == next(iter(account.debits)):
+                config, interval_s = self._config, (header.start_s, header.deadline_s)
+                stop_s = find_plan_stop_s(config.energy, tag, header, debit, config.model_hop_s)
+                yield from self._watch_gauge(level_wh, interval_s, loads, stop_s)
             if camera := self._config.camera:
                 camera.log_shutdowns(
                     list_attempt_shutdowns(self._config.energy, tag, header, debit)
@@ -586,12 +596,16 @@ class SatelliteMachine:
         return level_wh, admission, reservations
 
     def _watch_gauge(
-        self, level_wh: float, interval_s: tuple[float, float], loads: list[Load]
+        self,
+        level_wh: float,
+        interval_s: tuple[float, float],
+        loads: list[Load],
+        plan_stop_s: float = math.inf,
     ) -> Effects[None]:
         """If the income falls short within interval_s, stop at the reserve for the rest of it."""
         energy, account = self._config.energy, self._account
         shutdown_s = find_shutdown_s(energy, account, self.tag, level_wh, interval_s, loads)
-        yield ShutDown(shutdown_s, interval_s[1])
+        yield ShutDown(shutdown_s, interval_s[1], plan_stop_s)
 
     def _log_idle_shutdowns(self, account: Account | None, end_s: float) -> None:
         """Call this before an account that covers the time up to end_s replaces account."""
