@@ -250,7 +250,7 @@ The planner releases a stage, and never returns to it, in any of these cases:
 
 - The validation accuracy rises too slowly for its distance to the target. The less time a stage saves, the sooner that applies.
 - The stage saves under a tenth of the time, as when the ground's overhead dominates a round.
-- The leader has trained 1.5 times the job's predicted rounds without learning an accuracy.
+- The leader has trained 1.5 times the job's predicted rounds without learning an accuracy. With a fitted predictor, that applies only while no station is in its reach.
 - A crop has had its share of the training: at most 25 rounds of 600 samples for the small one, and 25 more for the large one.
 
 Only the whole model can end a job with a plateau.

@@ -55,6 +55,28 @@ def test_a_stage_is_kept_while_its_curve_meets_a_fitted_forecast(
     assert state.stage_progress.stage is expected_stage
 
 
+@pytest.mark.parametrize(
+    ("pass_start_s", "error_model", "expected_stage"),
+    [
+        (0, FITTED_ERROR_MODEL, Stage.TIED),
+        (500, FITTED_ERROR_MODEL, Stage.WHOLE),
+        (0, GENERIC_ERROR_MODEL, Stage.WHOLE),
+    ],
+)
+def test_a_leader_that_outruns_an_open_downlink_keeps_its_stage(
+    pass_start_s, error_model, expected_stage
+):
+    contacts = connect_pairs([(0, 1)]) + connect_pairs([(2, 1)], pass_start_s, rate_bps=1e6)
+    case = build_table_world(2, contacts, {"training.algorithm": "shampoo"})
+    planner = build_planner(*case, np.full((2, 10), 2000))
+    state = PlannerState(progress=ProgressState(2.0, 30), stage_progress=StageProgress(Stage.TIED))
+    snapshot = replace(planner.build_initial_snapshot(), leader=0, round_count=30)
+    predictor = planner.strategy.get_current_option(state).predictor
+    predictor = replace(predictor, error_model=error_model)
+    select_stage(snapshot, state, (Stage.TIED, Stage.WHOLE), 0.8, None, predictor, planner.world)
+    assert state.stage_progress.stage is expected_stage
+
+
 def test_a_next_stage_whose_model_outlasts_the_pass_counts_as_much_slower():
     ratios = []
     for pass_s in 3000, 400:

@@ -228,7 +228,13 @@ class Planner:
             time_ratio = self._training.horizon_s / max(snapshot.time_s, 1e-9)
             target = state.stage_progress.expect_accuracy(time_ratio)
         select_stage(
-            snapshot, state, self.strategy.stages, target, self.profile.calibration, forecaster
+            snapshot,
+            state,
+            self.strategy.stages,
+            target,
+            self.profile.calibration,
+            forecaster,
+            self.world,
         )
         return state
 

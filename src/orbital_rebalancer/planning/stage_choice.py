@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.tuning import TUNING
@@ -40,6 +41,7 @@ def select_stage(
     target_accuracy: float,
     calibration: Calibration | None = None,
     predictor: Predictor | None = None,
+    world: World | None = None,
 ) -> None:
     """Start a new job in the first of stages, or release the present one if that is due.
 
@@ -57,6 +59,8 @@ def select_stage(
         is_expected = progress.progress >= releases.get(current.stage.name, math.inf)
         limit = EXPECTED_UNEVALUATED_PROGRESS if is_expected else MAX_UNEVALUATED_PROGRESS
         is_overdue = progress.progress - evaluated_progress > limit
+        if is_overdue and world and predictor and not is_expected:
+            is_overdue = not _awaits_downlink(world, snapshot, predictor)
         is_exhausted = current.is_exhausted(target_accuracy)
         if is_exhausted and predictor and not is_expected:
             is_kept = _is_within_forecast(state, predictor, target_accuracy)
@@ -65,6 +69,16 @@ def select_stage(
         if is_overdue or is_exhausted:
             state.stage_progress = current.start_stage(stages[stages.index(current.stage) + 1])
             state.stage_start_progress = progress.progress
+
+
+def _awaits_downlink(world: World, snapshot: PlannerInput, predictor: Predictor) -> bool:
+    """Return whether a stage that has sufficed in trials only awaits a slow, open downlink.
+
+    The next stage's checkpoints would be larger, and arrive later still.
+    """
+    if snapshot.leader is None or get_error_model(predictor) == GENERIC_ERROR_MODEL:
+        return False
+    return bool(build_timeline(world, snapshot, 0.0, 1).compute_ground_rates()[0, snapshot.leader])
 
 
 def _is_within_forecast(state: PlannerState, predictor: Predictor, target_accuracy: float) -> bool:
