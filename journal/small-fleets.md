@@ -1,0 +1,35 @@
+# Testing the planner on small, uneven fleets
+
+**Problem.** The planner was tuned on nine scenarios and on generated fleets of 100 to 300 similar satellites. An independent test then found six stalls in fleets of 6 to 12, where one
+satellite or a few stations differ. No test could have found them, since none knows the right time for an arbitrary fleet.
+
+**The test.** `benchmarks/planner/monotonicity.py` needs no such time. It runs a fleet as drawn, and with more of one resource, on three seeds each. The fleet fails if the second mean is over
+1.5 times the first, or if `planned` misses a target that `none` or `full` reaches.
+
+| Resource | More of it |
+|---|---|
+| Stations | All eight instead of one to three |
+| Energy | 20 Wh more in each battery, and twice the income |
+| Processor | One satellite is 10, 100 or 500 times as fast |
+| Storage | Ten times every store |
+
+**Options.**
+
+| Option | Why not, or why |
+|---|---|
+| Compare forecasts | The forecast of the [worst stall](bugs/fast-satellite-idles-job.md) was 11 s. |
+| The smaller `mlp` on tiles of 4 pixels | It took as much CPU time, since most goes to the protocol and the planner, and the predictor is not fitted to it. |
+| All four resources for every fleet | 15 runs take about three minutes. `--resources` still does that. |
+| One resource for each fleet, in turn, and a target of 0.7 (chosen) | Six runs take about a minute. The fixed policies run only after a miss. |
+
+**Before the fixes,** at 8001d900 and with all four resources, 2 of the 13 fleets that I let finish failed. More stations made fleets 4 and 11 later by 9.5 and 15.2 times, and a faster
+processor fleet 11 by 2.5 times.
+
+**What it found** after the six known stalls were fixed, in fleets 0 to 139:
+
+| Fleet | Resource | Ratio | Cause |
+|---|---|---|---|
+| 11 | Processor | 2.49 | [A fast satellite's classes outweighed the others](bugs/fast-satellite-outweighs-classes.md). |
+| 18 | Processor | 1.4 | My first [fix for few tiles](bugs/fast-satellite-idles-job.md) was too cautious. |
+| 70 | Processor | 2.25 | [A roll-out transferred the leadership where the run refused to](bugs/stride-assumes-refused-transfer.md). |
+| 119 | Processor | 1.54 | [A fast leader released its stages behind a slow downlink](bugs/fast-leader-releases-stages.md). |
