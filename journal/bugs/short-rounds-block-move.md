@@ -8,7 +8,7 @@
 between did not solve. A remedy existed only under a binding energy budget.
 
 **Fix.** If a round under 1 s has at most half the members of an idle epoch of 1 s, the solve uses the idle epoch's forest, and `planned` gives its move precedence over such rounds.
-With the [wider rounds](fast-satellite-idles-job.md) the job takes 44 s.
+With the [wider rounds](fast-satellite-idles-job.md) the job takes 28 s.
 
 **Not chosen.** Precedence for the moves of fixed policies would pause a fast leader for the whole of a `full` move. They still move only beside wider rounds and in idle epochs.
 Without the bound of 1 s, the rule would also pause ground-led rounds that avoid a slow mesh, which no roll-out prices.

@@ -13,7 +13,7 @@ MODULE = "benchmarks.planner.monotonicity"
 
 @pytest.mark.processes
 @pytest.mark.parametrize(
-    ("index", "resource"), [(11, "stations"), (30, "processor"), (37, "energy")]
+    ("index", "resource"), [(11, "stations"), (11, "processor"), (37, "energy")]
 )
 def test_more_of_a_resource_does_not_delay_a_small_fleet(index, resource, tmp_path):
     options = ["--fleets", str(index), "--resources", resource, "--jobs", "1"]

@@ -1,5 +1,6 @@
 """The cost of a round's shape, and the rules that depend on energy."""
 
+import dataclasses
 from types import SimpleNamespace
 
 import msgspec
@@ -95,6 +96,28 @@ def test_charged_leader_trains_alone_if_the_reserve_for_parcels_drains_the_other
         RoundModel(scenario, world, predictor, budget), snapshot, demand, 0.0, TransferReservation()
     )
     assert (draft and draft.training["satellite"].tolist()) == [0]
+
+
+def test_fast_satellite_draws_no_more_than_the_class_weights_can_balance():
+    contacts = connect_pairs([(3, 0), (0, 1), (0, 2)])
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    scenario, world = build_table_world(3, contacts, overrides | {"training.tiles_per_s": 1})
+    world = dataclasses.replace(world, tiles_per_s=np.array([1000.0, 1, 1]))
+    planner = build_planner(scenario, world, 4000 * np.eye(3, dtype=int))
+    snapshot = planner.build_initial_snapshot()
+    schedule = planner.schedule_epoch(snapshot)
+    class_totals = schedule.sample_counts.sum(0)
+    assert class_totals[0] > 4 * class_totals[1]
+    assert class_totals.min() > 0.09 * class_totals.mean()
+
+
+@pytest.mark.parametrize("slow_pairs", [[(0, 1)], [(2, 0), (2, 1), (3, 0)]])
+def test_slow_contacts_of_either_kind_do_not_enlarge_the_relay_reserve(slow_pairs):
+    fast_pairs = [pair for pair in [(0, 1), (2, 0), (2, 1), (3, 0)] if pair not in slow_pairs]
+    contacts = connect_pairs(fast_pairs) + connect_pairs(slow_pairs, rate_bps=1e6)
+    scenario, world = build_table_world(2, contacts, station_count=2)
+    budget = build_planner(scenario, world, np.full((2, 2), 100)).budget
+    assert budget.hop_s == pytest.approx(8 * scenario.training.model_bytes / 1e9)
 
 
 def test_standbys_are_not_reached_through_drained_relays():

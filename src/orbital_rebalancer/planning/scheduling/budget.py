@@ -28,7 +28,7 @@ RELAY_HOP_COUNT = 8
 """Model hops that training leaves affordable at any time."""
 
 TYPICAL_LINK_WINDOW_S = 300.0
-"""The typical link has the median rate of the crosslinks up to this time."""
+"""The typical link follows from the contacts up to this time."""
 
 MAX_RELAY_CAPACITY_SHARE = 0.25
 """Bound on the relay reserve, as a share of the battery's capacity above the floor."""
@@ -65,18 +65,21 @@ def sum_radio_energy(
     return np.asarray((transmit_s * energy.transmit_w + receive_s * energy.receive_w) / HOUR_S)
 
 
-def _list_typical_rates(world: World, horizon_s: float) -> FloatArray:
-    """Return the rates of the first crosslinks, or of the first passes in a fleet without any.
+def _find_typical_rate(world: World, horizon_s: float) -> float:
+    """Return the median rate of the first contacts or of the first crosslinks, whichever is higher.
 
-    Relays, tiles and the leader's state use only crosslinks, however many passes there are.
+    The planner avoids the slower kind of link, so many of those must not enlarge the reserves.
+    The result is infinite without any contact.
     """
+    rates_bps = get_links(world, 0.0, TYPICAL_LINK_WINDOW_S).rate_bps
+    if not len(rates_bps) and not len(rates_bps := get_links(world, 0.0, horizon_s).rate_bps):
+        return np.inf
     period_s = min(float(world.energy.period_s.max()), horizon_s)
-    for end_s in TYPICAL_LINK_WINDOW_S, period_s if world.contacts.is_computed else horizon_s:
+    for end_s in TYPICAL_LINK_WINDOW_S, period_s:
         links = get_links(world, 0.0, end_s)
         if (is_crosslink := links.is_crosslink(world.satellite_count)).any():
-            return links.rate_bps[is_crosslink]
-    rates_bps = get_links(world, 0.0, TYPICAL_LINK_WINDOW_S).rate_bps
-    return rates_bps if len(rates_bps) else get_links(world, 0.0, horizon_s).rate_bps
+            return float(max(np.median(rates_bps), np.median(links.rate_bps[is_crosslink])))
+    return float(np.median(rates_bps))
 
 
 class BatteryAllocation:
@@ -93,10 +96,7 @@ class BatteryAllocation:
         self.mean_income_w = np.maximum(energy.get_net_income_wh(0.0, horizon_s), 0) * (
             HOUR_S / horizon_s
         )
-        rates_bps = _list_typical_rates(world, horizon_s)
-        self._set_hop_time(
-            self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else 0.0
-        )
+        self._set_hop_time(self._model_bits / _find_typical_rate(world, horizon_s))
         self.mesh_leaf_wh = self.leaf_wh
         """leaf_wh on a typical link, which tiles and standbys use even beside direct rounds."""
         self.sample_wh = energy.compute_w / world.tiles_per_s / HOUR_S

@@ -15,6 +15,7 @@ from orbital_rebalancer.planning.scheduling.budget import (
 )
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.links import TIME_STEP_S
+from orbital_rebalancer.prediction.formula import SHARE_FLOOR
 from orbital_rebalancer.prediction.predictor import Predictor, scale_lost_accuracy
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
@@ -33,11 +34,14 @@ FIXED_SAMPLES_SHARE = 0.5
 MAX_DRAW_RATIO = 32
 """With RoundDemand.needs_most_tiles, a tile is drawn at most this multiple of the median's rate."""
 
-LOST_ACCURACY_RATIO = 2.0
+LOST_ACCURACY_RATIO = 1.6
 """A round that omits most tiles must be faster even if they cost this multiple of the prediction.
 
 Too few tiles stall the accuracy, and the model overfits them before an evaluation shows that.
 """
+
+FAST_SPEED_RATIO = 4
+"""A satellite's speed beyond this multiple of the median is used only while the classes allow."""
 
 RETURN_DEADLINE_COUNT = 6
 """Deadlines at which the return path is tested. One between two counts as eligible."""
@@ -235,6 +239,7 @@ class CandidateBuilder:
         is_missing = (eligible @ self._holds_class) > (trains @ self._holds_class)
         if trains.sum() < required_count or is_missing.any(where=self.demand.is_overdue):
             return candidate
+        candidate = candidate._replace(sample_totals=self._balance_samples(candidate.sample_totals))
         spread_totals = self._spread_samples(candidate.sample_totals, eligible)
         omits_most_tiles = bool(2 * spread_totals.sum() < candidate.sample_totals.sum())
         omits_most_tiles &= self._required_share == 0  # Otherwise the user has fixed the round.
@@ -252,6 +257,24 @@ class CandidateBuilder:
             blocked_share=share,
             omits_most_tiles=omits_most_tiles,
         )
+
+    def _balance_samples(self, totals: IntArray) -> IntArray:
+        """Limit the fastest satellites' totals, so that loss weights can balance the classes.
+
+        Further samples of common classes would only lower the weight of the rare ones.
+        """
+        shares = np.minimum(FAST_SPEED_RATIO * self.median_tiles_per_s / self._tiles_per_s, 1)
+        if self._required_share or not totals[shares < 1].any():
+            return totals
+        class_totals = self.compute_samples(totals).sum(0)
+        is_rare = (class_totals > 0) & (class_totals < SHARE_FLOOR * class_totals.mean())
+        is_limited = (shares < 1) & ~self._holds_class[:, is_rare].any(1)
+        if not (is_rare.any() and totals[is_limited].any()):
+            return totals
+        max_total = len(class_totals) * np.median(class_totals[is_rare]) / SHARE_FLOOR
+        share = (max_total - totals[~is_limited].sum()) / totals[is_limited].sum()
+        limits = np.ceil(totals * np.clip(share, shares, 1))
+        return np.where(is_limited, limits, totals).astype(np.int64)
 
     def _spread_samples(self, totals: IntArray, eligible: BoolArray) -> IntArray:
         """Return totals, limited so that no tile is drawn far more often than the median one.
