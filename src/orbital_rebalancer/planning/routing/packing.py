@@ -24,6 +24,8 @@ def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
     paths = ShortestPaths(links, 1 / links.rate_bps, reservations.node_count)
     columns = ["id", "source", "target", "class_index", "reserved_count"]
     for transfer_id, source, target, class_index, first in rows[columns].tolist():
+        if source not in stations and state.held_counts[source, class_index] < 0:
+            continue  # The source has lost tiles that its open transfers have locked.
         contacts = transfers.routes.get(transfer_id, ())
         is_open = bool(contacts) and all(contact in channels for contact in contacts)
         # The model changes uplinks from round to round. A move waits for its own route instead.
