@@ -10,7 +10,7 @@ planned no transfer for another 450 s. Without an archive, it waited a quarter o
 
 **Options.** Without any backoff the job takes 5,185 s, but a demand that cannot be served then costs a solve in every interval, and up to a tenth of every long round.
 
-**Fix.** The backoff's unit is at most ten times a solve's charge, or 6 s. It ends with the first contact between satellites that were not connected, and a solve is due in the epoch
+**Fix.** The backoff's unit is at most ten times a solve's charge, or 6 s. It ends, and starts anew, with the first contact between satellites that were not connected, and a solve is due in the epoch
 that contains that time. An idle epoch that is at least as long as a solve ignores it, since a first version still waited for up to 320 s in orbit. The job takes 5,107 s. `full-first` counts only the tiles that some satellite can spare and another can store.
 
 **Cost.** More solves in a split mesh, and in idle epochs.

@@ -168,11 +168,10 @@ class Redistributor:
             )
         plan = self.router.solve(demand, routing, start_s, end_s)
         plan = self._fit_energy_budget(plan, snapshot, state, min_wh)
-        backoff_count = min(max(2 * state.backoff_count, 1), TUNING.max_backoff_interval_count)
-        state.backoff_count = float(backoff_count * plan.is_empty)
-        state.next_solve_s = 0.0
         if plan.is_empty:
-            state.next_solve_s = self._find_backoff_end(snapshot, state, start_s, interval_s)
+            self._back_off(snapshot, state, start_s, interval_s)
+        else:
+            state.backoff_count = state.next_solve_s = 0.0
         if demand.is_empty:
             return None
         wall_s, is_in_orbit = time.perf_counter() - wall_start_s, snapshot.leader is not None
@@ -181,14 +180,17 @@ class Redistributor:
         displaced = tuple(np.flatnonzero(is_displaced).tolist())
         return SolvedFlows(plan.to_bytes(), snapshot.time_s, ready_s, displaced, demand.reason)
 
-    def _find_backoff_end(
+    def _back_off(
         self, snapshot: PlannerInput, state: PlannerState, start_s: float, interval_s: float
-    ) -> float:
-        """Return when a solve is due after an empty one for interval_s from start_s.
+    ) -> None:
+        """Set when a solve is due after an empty one for interval_s from start_s.
 
-        The backoff follows the cost of a solve, not the length of an epoch. It ends with the first
-        contact between two satellites that were not connected at start_s.
+        The backoff follows the cost of a solve, not the length of an epoch. It ends, and starts
+        anew, with the first contact between two satellites that were not connected at start_s.
         """
+        state.backoff_count = min(
+            max(2 * state.backoff_count, 1.0), TUNING.max_backoff_interval_count
+        )
         planning_s = self._strategy.charge_planning(snapshot.leader is not None)
         unit_s = max(TUNING.interval_share * TUNING.slot_s, planning_s / TUNING.blocking_share)
         end_s = start_s + state.backoff_count * min(interval_s, unit_s)
@@ -196,7 +198,9 @@ class Redistributor:
         links = links.select(links.is_crosslink(count))
         labels = label_components(links.select(links.start_s <= start_s), count)
         is_joining = labels[links.source] != labels[links.target]
-        return float(links.start_s.min(initial=end_s, where=is_joining))
+        state.next_solve_s = float(links.start_s.min(initial=end_s, where=is_joining))
+        if is_joining.any():
+            state.backoff_count = 0.5  # The next one doubles it to a single unit.
 
     def _compute_mandatory_energy(self, snapshot: PlannerInput, end_s: float) -> FloatArray:
         """Return what a fixed policy's moves may spend by end_s, even if training could use it."""
