@@ -21,7 +21,8 @@ def test_a_method_trains_on_captured_tiles_under_faults_and_resumes(variant, tmp
     options = ["--variant=small", f"--variant={variant}", f"--set=faults.schedule={schedule}"]
     options += ["--set=training.horizon_s=50", "--engine=in-process", "--output", tmp_path / "run"]
     options += ["--set=training.buffer_size=3"] * (variant == "fedbuff")  # Few satellites pass.
-    first = run_json_command("run", STUDY, *options)
+    # FedBuff's first step comes after this horizon.
+    first = run_json_command("run", STUDY, *options, exit_status=3 * (variant == "fedbuff"))
     extension = "--set=training.horizon_s=150", "--check"
     summary = run_json_command("resume", tmp_path / "run", *extension)
     assert (summary["outcome"], summary["verdict"]) == ("horizon", "passed")
