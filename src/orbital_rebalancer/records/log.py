@@ -222,6 +222,14 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     diverged_count: int | msgspec.UnsetType = msgspec.UNSET
     """Set by the ground if updates have diverged, so that a Finish is the next entry."""
 
+    is_unsent: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set if the leading satellite refused its own plan, so that no satellite has debited it."""
+
+    @property
+    def settles_charge(self) -> bool:
+        """Whether the plan's leader knew its outcome, so that energy_wh replaces the plan's."""
+        return bool(self.is_unsent or self.reported.any())
+
     def find_complete_reports(self) -> BoolArray:
         """Return which satellites have reported all their losses and unlisted copies."""
         is_complete = self.reported.copy()

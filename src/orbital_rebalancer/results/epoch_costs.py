@@ -79,6 +79,8 @@ def compute_move_energy(world: WorldRecord, epoch: LoggedEpoch) -> float:
 
 def build_prepaid_loads(world: WorldRecord, epoch: LoggedEpoch) -> FloatArray:
     """Return (start_s, end_s, power_w, use) of the charged actions that outlast epoch."""
+    if epoch.commit.is_unsent:
+        return np.empty((0, 4))
     schedule, satellite_count = epoch.plans[0].schedule, len(world.transmit_w)
     hops = schedule.select_tile_hops()
     hops = hops[(hops["end_s"] > schedule.deadline_s) & (hops["contact"] != LOOPBACK_CONTACT)]

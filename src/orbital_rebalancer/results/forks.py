@@ -36,6 +36,7 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
     amendments_wh: dict[int, float] = {}
     amended_epochs: dict[int, bool] = {}
     """Whether the commit that has given a row its energy includes the amendment."""
+    unsent_epochs: set[int] = set()
     live_digests = _find_longest_chain(reader.provisional, reader.orbit_head_hash)
     base_epochs = dict(reader.epochs_by_digest)
     for digest, record in reader.provisional.items():
@@ -65,13 +66,15 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
             )
         elif isinstance(record, Commit):
             has_round = record.round is not None
+            if record.is_unsent:
+                unsent_epochs.add(record.epoch)
             if (row := rows.get(record.epoch)) is None:
                 name, time_s = reader.get_leader_name(record.leader), record.time_s
                 row = UncommittedEpoch(
                     record.epoch, name, time_s, time_s, has_round, True, 0.0, 0.0, base_epoch
                 )
             elif not row.has_round:  # After a takeover, a plan has a commit on each fork.
-                has_plan = record.epoch in planned_epochs
+                has_plan = record.epoch in planned_epochs and record.epoch not in unsent_epochs
                 if has_plan:
                     amended_epochs[record.epoch] = len(record.missed_hops) > 1
                 row = row._replace(

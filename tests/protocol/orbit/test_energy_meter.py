@@ -16,6 +16,7 @@ from support.orbit_jobs import (
     ScriptedPlanner,
     build_cluster,
     build_fault,
+    build_mesh_job,
     get_violation_codes,
     list_grantees,
     list_records,
@@ -25,15 +26,18 @@ from support.orbit_jobs import (
     write_contacts,
 )
 from support.orbit_scripts import extend_job
+from support.recording import Recording, get_codes
+from support.true_worlds import build_rate_fault
 
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter, compute_charged_wh
+from orbital_rebalancer.protocol.leading.epoch import EpochOutcome
 from orbital_rebalancer.protocol.orbit.calls import Arrival
 from orbital_rebalancer.protocol.orbit.charge_writer import ChargeWriter
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.charges import list_charged_loads
 from orbital_rebalancer.records.facts import Charge
-from orbital_rebalancer.records.history import LoadDebited, ParcelSent
+from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Lease, Plan, Succession
 from orbital_rebalancer.simulation.meter_audit import sum_debited_wh
 
@@ -225,3 +229,32 @@ def test_parcel_of_a_kind_that_no_longer_exists_is_dropped(tmp_path, monkeypatch
         return original(self, call, *arguments)
 
     assert max(list_version_times_s(run_job(build_budget_job(tmp_path, None, 60)))) > 40
+
+
+def run_drained_leader(directory):
+    settings = {
+        "energy.idle_w": 20,
+        "energy.initial_wh": 48.2,
+        "energy.battery_wh": 48.2,
+        "training.energy_budget_wh": AMPLE_BUDGET_WH,
+    }
+    fault = build_rate_fault("low_income", (0, 1, 2, 3), 20, 90, 0.0)
+    return run_job(build_mesh_job(directory, **settings), [fault])
+
+
+def test_plan_that_its_leader_refuses_is_not_charged(tmp_path):
+    cluster = run_drained_leader(tmp_path)
+    debited_epochs = {event.epoch for event in cluster.events if isinstance(event, Debited)}
+    commits = [item for item in list_records(cluster, Commit) if item.epoch not in debited_epochs]
+    assert len(commits) > 1
+    assert {commit.energy_wh for commit in commits} == {0}
+    assert cluster.leader._log.meter.charged_wh == pytest.approx(sum_debited_wh(cluster.events))
+    assert_debits_are_counted(cluster)
+
+
+def test_check_finds_a_charge_for_an_unsent_plan(tmp_path, monkeypatch):
+    is_unsent = property(lambda _: False, lambda *_: None)
+    monkeypatch.setattr(EpochOutcome, "is_unsent", is_unsent, raising=False)
+    assert get_codes(Recording.from_cluster(run_drained_leader(tmp_path)).check()) == {
+        "summary-mismatch"
+    }

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from orbital_rebalancer.base.spool import ALL_KEYS
 from orbital_rebalancer.checker.energy.batteries import ENERGY_TOLERANCE_WH
 from orbital_rebalancer.checker.energy.replicated_debits import list_planned_loads
 from orbital_rebalancer.checker.findings import Findings
@@ -10,9 +11,11 @@ from orbital_rebalancer.checker.history.events import History
 from orbital_rebalancer.checker.log.commit_log import LogReplay
 from orbital_rebalancer.records.facts import Charge, ChargedLoad
 from orbital_rebalancer.records.history import LoadDebited
+from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.run_directory import WorldRecord
 
 FIRST_METERED_FORMAT_VERSION = 8
+_FIRST_UNSENT_FORMAT_VERSION = 9
 
 DebitKey = tuple[int, str]
 """The satellite, and its name for the debit."""
@@ -63,6 +66,23 @@ class BudgetCheck:
             message = f"the log charges the load {min(undebited)}, which no satellite debited"
             self._findings.add_violation("summary-mismatch", message)
 
+    def check_unsent_plans(self) -> None:
+        """A leader whose next entry is a Plan was not interrupted, so it knows its refusal."""
+        parents = (
+            state.parent for state in self._log.states.values() if type(state.record) is Plan
+        )
+        charged_epochs = {
+            commit.epoch
+            for commit in (parent.record for parent in parents if parent)
+            if type(commit) is Commit and commit.format_version >= _FIRST_UNSENT_FORMAT_VERSION
+            if commit.leader is not None and commit.energy_wh > 0 and not commit.reported.any()
+        }
+        if charged_epochs:
+            charged_epochs -= set(self._history.debits.select_rows(ALL_KEYS)["epoch"].tolist())
+        for epoch in sorted(charged_epochs):
+            message = f"epoch {epoch}: the commit charges a plan that its leader did not send"
+            self._findings.add_violation("summary-mismatch", message)
+
     def check_total(self, debited_wh: float, budget_wh: float) -> None:
         totals_wh = {"the satellites debited": debited_wh}
         if self._is_metered:
@@ -73,10 +93,10 @@ class BudgetCheck:
                 self._findings.add_violation("budget-exceeded", message)
 
     def _sum_charges_wh(self) -> float:
-        """An epoch without reports counts with all its actions."""
+        """An epoch with an unknown outcome counts with all its actions."""
         total_wh = _sum_energy_wh(self._charged_loads.elements())
         for epoch in self._log.epochs:
-            if epoch.commit and epoch.commit.reported.any():
+            if epoch.commit and epoch.commit.settles_charge:
                 total_wh += epoch.commit.energy_wh
                 continue
             for schedule in (plan.schedule for plan in epoch.plans):

@@ -241,8 +241,12 @@ def _sum_energy(
     shares holds _compute_started_shares for the epochs that count only in part.
     """
     commits = {commit.epoch: commit for commit in reversed(log.list_commits())}
+    ancestors = log.head.list_ancestors()
+    commits |= {epoch.number: epoch.commit for epoch in log.epochs if epoch.commit}
+    # A standby does not know that the leader refused an action, so its commit may be higher.
+    commits |= {item.record.epoch: item.record for item in ancestors if type(item.record) is Commit}
     charges = [
-        epoch.commit or commits.get(epoch.number)
+        commits.get(epoch.number)
         for epoch in log.epochs
         if epoch.plans[0].schedule.start_s < mission_time_s
     ]
@@ -250,7 +254,7 @@ def _sum_energy(
     counted_loads = np.column_stack((starts_s, ends_s, powers_w * cut(starts_s, ends_s)))
     energy_wh, transfer_wh = sum_energy_wh(counted_loads), 0.0
     plan_counts = {id(commit): count for commit, count in log.list_closed_plan_counts()}
-    delivered = {(state.open_epoch, state.attempt) for state in log.head.list_ancestors()}
+    delivered = {(state.open_epoch, state.attempt) for state in ancestors}
     for commit in filter(None, charges):
         share, transfer_share = shares.get(commit.epoch, (1.0, 1.0))
         energy_wh += share * commit.energy_wh
@@ -271,7 +275,7 @@ def _sum_later_hop_energy(
 ) -> float:
     """Return the watt-hours that commits have charged for the parts of tile hops after time_s."""
     energy_wh = 0.0
-    for commit in commits:
+    for commit in (commit for commit in commits if not commit.is_unsent):
         hops = log.plans[commit.epoch, 0].plan.schedule.select_tile_hops()
         hops = hops[(hops["end_s"] > time_s) & (hops["contact"] != LOOPBACK_CONTACT)]
         refusers = [satellite for attempt, satellite, _ in commit.refusals if attempt == 0]

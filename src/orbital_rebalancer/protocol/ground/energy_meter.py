@@ -28,7 +28,7 @@ def _sum_energy_wh(loads: Iterable[ChargedLoad]) -> float:
 class EnergyMeter:
     """Follows the entries of all forks, in the order of the log.
 
-    An epoch is charged for all its actions, until a commit with reports settles it at
+    An epoch is charged for all its actions, until a commit with settles_charge replaces that by
     Commit.energy_wh. A satellite's commit does so only once another entry extends it, since a
     rewind could otherwise execute its plan again.
     """
@@ -54,7 +54,7 @@ class EnergyMeter:
             charge_wh = _sum_energy_wh(record.loads)
             self.charged_wh += charge_wh - self._charges_wh.get(record.key, 0.0)
             self._charges_wh[record.key] = charge_wh
-        elif isinstance(record, Commit) and record.reported.any():
+        elif isinstance(record, Commit) and record.settles_charge:
             self._settlements[entry.digest] = record.epoch, record.energy_wh
             if record.leader is None:
                 self._settle_commit(entry.digest)

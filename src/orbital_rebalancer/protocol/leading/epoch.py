@@ -71,6 +71,8 @@ class EpochOutcome:
         self._committed, self._predicted = committed, predicted
         self._energy = energy
         self.plans: list[Plan] = []
+        self.is_unsent = False
+        """See Commit.is_unsent."""
         self.total = PartialSum()
         self.outage_s = self._deferred_outage_s = 0.0
         """The coordinator outage that follows the last plan's deadline."""
@@ -192,7 +194,7 @@ class EpochOutcome:
         """Charge every action of the plans so far that was not reported as refused."""
         energy, refusals = self._energy, self._list_refusals()
         transfer_loads, other_loads = [np.empty(0, LOAD)], [np.empty(0, LOAD)]
-        for plan in self.plans:
+        for plan in () if self.is_unsent else self.plans:
             hops, training = plan.schedule.hops, plan.schedule.training
             admissions = np.zeros(len(self._committed.silent), np.int64)
             for attempt, satellite, admission in refusals:
@@ -223,7 +225,7 @@ class EpochOutcome:
         Its later plans would otherwise be refused too. A leader in orbit corrects all levels.
         """
         predicted = self._predicted
-        is_as_planned = len(self.plans) == 1 and not self._list_refusals()
+        is_as_planned = len(self.plans) == 1 and not (self.is_unsent or self._list_refusals())
         if predicted is not None and is_as_planned and predicted.time_s == end_s:
             return Charge._make(getattr(predicted, name) for name in Charge._fields)
         charge, reports = self.compute_charge(end_s), self.total.reports
@@ -296,6 +298,7 @@ class EpochOutcome:
             **self._compute_final_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
+            is_unsent=self.is_unsent or msgspec.UNSET,
             measured_rates=self._collect_measured_rates() or msgspec.UNSET,
             loss_share=self._loss_share or msgspec.UNSET,
             has_broken_sum=self._has_broken_sum or msgspec.UNSET,

@@ -442,6 +442,10 @@ class OrbitLeader:
         if not is_observed:  # Its own refusal says nothing about the other satellites.
             level_wh = yield from self._member.read_level_wh(schedule.start_s)
             shortfalls_wh = {self._satellite: float(state.levels_wh[self._satellite]) - level_wh}
+            # If an earlier execution of plan had sent it, the gauge would be at its deadline.
+            account = yield from self._member.read_account(schedule.start_s)
+            is_debited = account.time_s > schedule.start_s
+            outcome.is_unsent = self._member.refused_tag == tag and not is_debited
         commit = self._complete_commit(outcome.build_commit(b"", None))
         diverged_count, update_sum = outcome.count_diverged(), outcome.total.update_sum
         min_share = config.scenario.training.min_contributor_share

@@ -223,6 +223,8 @@ class SatelliteMachine:
         """The last process may have died between saving this debit and recording it."""
         self.tag = Tag(0, 0, 0)
         """The newest tag that was executed, refused or missed."""
+        self.refused_tag: Tag | None = None
+        """Of the last plan that it refused for its account, rather than for a failure."""
         self.coordinator_slot = 0
         """The coordinator behind the ground stations under tag."""
         self.satellite = config.satellite
@@ -501,6 +503,7 @@ class SatelliteMachine:
             return None
         if header.lease is not None:
             if header.start_s < self._tick_end_s:
+                self.refused_tag = tag
                 return None  # its links serve the reservations of another fork
             self.earlier_deadline_s = header.lease.earlier_deadline_s
         if header.lease is not None or config.energy.income_factors:
@@ -565,6 +568,7 @@ class SatelliteMachine:
             self._config.energy, account, tag, header, part, self._config.model_hop_s
         )
         if debit is None:
+            self.refused_tag = tag
             if header.lease and account:
                 yield from self._save_account(note_refusal(account, header), plan.time_s)
             return None
