@@ -84,6 +84,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [reports-in-any-order](reports-in-any-order.md): What the leader posts, and what the ground does with late, lost and repeated bundles.
 - [resume-under-a-lease](resume-under-a-lease.md): Repeating a seed's result across kills and scheduled faults.
 - [repair-within-a-round](repair-within-a-round.md): Collecting the updates that a failure has cut off.
+- [leads-of-the-lease](leads-of-the-lease.md): The verdict on each suspected stall of the lease, and why `rings` can miss its target.
 - [loss-containment](loss-containment.md): Where failures cost mission time, and what limits the cost.
 
 ## Failures

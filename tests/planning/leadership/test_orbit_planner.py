@@ -15,11 +15,13 @@ from support.scheduling_worlds import (
 )
 
 from orbital_rebalancer.planning.forecast.snapshots import advance_snapshot, build_initial_snapshot
+from orbital_rebalancer.planning.leadership.isolation import MAX_DEFERRAL_S
 from orbital_rebalancer.planning.leadership.leader_path import LeaderPath, PathRules
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.search.proposals import Proposer
+from orbital_rebalancer.planning.search.review import review_decision
 
 ORBIT_LEADER = {
     "training.aggregator": "orbit",
@@ -136,6 +138,29 @@ def test_carried_tiles_that_lack_most_classes_train_only_rare_rounds():
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
     assert 0 < (starts_s < 2900).sum() < 20
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
+
+
+@pytest.mark.usefixtures("carried_tiles_as_only_move")
+@pytest.mark.parametrize(
+    ("suspect_tile_count", "overdue_s", "suspect_count"),
+    [(10_000, 0, 0), (90_000, 0, None), (90_000, MAX_DEFERRAL_S, 1)],
+)
+def test_review_of_carried_tiles_expects_a_suspect_back_unless_the_leader_stays_isolated(
+    suspect_tile_count, overdue_s, suspect_count
+):
+    """Satellite 2 is the suspect. suspect_count is that of the new decision, if there is one."""
+    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
+    label_counts = np.array([[10_000, 0, 0], [0, 10_000, 0], [0, 0, suspect_tile_count]])
+    label_counts[2, :2] = suspect_tile_count > 10_000  # It then outranks the leader's group.
+    _, snapshot = run_until(scenario, world, label_counts, 1000)
+    state = decode_state(snapshot)
+    state.review_s, state.pending_decision = snapshot.time_s - overdue_s, None
+    state.decision = msgspec.structs.replace(state.decision, expiry_s=0.0)
+    snapshot = msgspec.structs.replace(snapshot, silent=np.arange(3) == 2)
+    review_decision(build_planner(scenario, world, label_counts), snapshot, state)
+    decision = state.pending_decision
+    assert (decision and decision.suspect_count) == suspect_count
+    assert suspect_count or (decision or state.decision).path_rules.has_carried_tiles
 
 
 def test_shifts_replace_replay_on_few_tiles():

@@ -111,10 +111,11 @@ def is_isolation_unconfirmed(world: World, snapshot: PlannerInput, isolation: Is
         return False
     if snapshot.time_s >= isolation.first_review_s + _compute_review_interval(isolation):
         return False
-    return _has_better_group(world, snapshot, isolation)
+    return has_better_group(world, snapshot, isolation)
 
 
-def _has_better_group(world: World, snapshot: PlannerInput, isolation: Isolation) -> bool:
+def has_better_group(world: World, snapshot: PlannerInput, isolation: Isolation) -> bool:
+    """Return whether failures separate the leader from a better group than its own."""
     *_, is_connected, is_unreachable = _split_fleet(world, snapshot, isolation)
     return _rank_group(snapshot, is_unreachable) > _rank_group(snapshot, is_connected)
 
@@ -131,7 +132,7 @@ def review_isolation(
     if not (snapshot.silent.any() or last.follows_outage):
         return Isolation(last.return_count)
     if last.unreachable:  # A probe epoch may have found them since.
-        is_isolated = _has_better_group(world, snapshot, last)
+        is_isolated = has_better_group(world, snapshot, last)
         return last if is_isolated else Isolation(last.return_count)
     if time_s < last.review_s < math.inf:
         return last

@@ -3,10 +3,16 @@
 import math
 import time
 
+import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.epoch_scheduler import EpochScheduler
-from orbital_rebalancer.planning.leadership.isolation import is_isolation_unconfirmed
+from orbital_rebalancer.planning.leadership.isolation import (
+    MAX_DEFERRAL_S,
+    has_better_group,
+    is_isolation_unconfirmed,
+)
+from orbital_rebalancer.planning.leadership.leader_path import Isolation
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.search.selection import select_decision, select_first_decision
 from orbital_rebalancer.planning.search.strategy import is_search_blocking
@@ -43,6 +49,13 @@ def review_decision(planner: EpochScheduler, snapshot: PlannerInput, state: Plan
     if is_due and (isolation := state.path.isolation):
         # A search would assume that the suspects never recover, and could return the lease.
         is_due = not is_isolation_unconfirmed(planner.world, snapshot, isolation)
+    if is_due and has_lease and state.path.carried_tile_count and snapshot.silent.any():
+        # The path expects the suspects back. A roll-out does not, and misses every rendezvous.
+        if has_better_group(planner.world, snapshot, Isolation()):
+            is_due = start_s >= state.review_s + MAX_DEFERRAL_S
+        else:
+            silent = np.zeros_like(snapshot.silent)
+            snapshot = replace(snapshot, silent=silent, unconfirmed=(), failed_links=())
     if is_outdated:
         state.pace = replace(state.pace, lost_s=0.0)
         _decide(planner, snapshot, state, is_leader_failing=False)
