@@ -42,6 +42,9 @@ That also applies to uplinks, and only to contact tables, since computed station
 
 With separate contacts for the two directions, no poll can measure a link before it closes. After any slowdown, such a job only polled. These routes now use their stations' last measurements without a poll.
 
+Control data cannot be sliced, so one satellite at 9,600 bit/s stretched every epoch, and the others took 21 steps instead of 46. If its control data outlasts a step,
+a session now extends an epoch only after it has waited ten times as long.
+
 ## Cost
 
 - One synced tensor file for each slice. The log has two new fields with defaults, `Exchange.update_slices` and `ExchangeOutcome.slice_files`. The link factors follow from the log by replay.

@@ -90,7 +90,17 @@ def test_slow_uplink_is_served_in_short_epochs(tmp_path):
     """The plan alone takes sat1 longer than an exchange takes sat0."""
     contacts = [(0, 0, 0, 9000, 1e9, 1e9), (1, 1, 0, 9000, 3e4, 1e9)]
     settings = {"training.model_bytes": 3e4, "training.tiles_per_s": 1000}
-    assert count_updates(run_job(tmp_path, contacts, 40, settings=settings))[1] >= 1
+    assert count_updates(run_job(tmp_path, contacts, 60, settings=settings))[1] >= 1
+
+
+def test_slow_control_data_takes_a_small_share_of_the_others_time(tmp_path):
+    """Its plan and its report take sat1 about 4 s."""
+    contacts = [(0, 0, 0, 9000, 1e9, 1e9), (1, 1, 0, 9000, 9600, 9600)]
+    settings = {"training.tiles_per_s": 8}
+    expected = count_updates(run_job(tmp_path, contacts[:1], 150, settings=settings))
+    assert (
+        count_updates(run_job(tmp_path, contacts, 150, settings=settings))[0] >= 0.8 * expected[0]
+    )
 
 
 def test_satellites_share_a_ground_that_limits_the_steps(tmp_path):

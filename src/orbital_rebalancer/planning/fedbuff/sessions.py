@@ -1,7 +1,7 @@
 """Schedules one epoch's sessions. The epoch ends when the buffer can be full.
 
-Every satellite whose session is due at the start of an epoch makes progress in it. A model or an
-update that does not fit is cut into slices, so a slow link neither starves nor delays the others.
+A model or an update that does not fit is cut into slices, so a slow link neither starves nor delays
+the others. An epoch lasts at least for one slice of each session that is due at its start.
 """
 
 import math
@@ -30,6 +30,8 @@ POLL_INTERVAL_S = 30.0
 """Between the polls of a failed link, or of a satellite without a tile that the ground knows of."""
 MIN_AFFORDABLE_UPLINK_S = 10.0
 """A satellite charges until it can use a link for this long, or for the rest of its tensor."""
+MAX_DELAY_SHARE = 0.1
+"""Of the time since a satellite's last session."""
 MAX_PASS_S = 900.0
 """A satellite that stays in contact for longer returns its update at once."""
 RANGE_BITS = 8 * 19
@@ -132,6 +134,7 @@ class SessionScheduler:
         sessions = self._list_sessions(deadline_s)
         # A session that has to wait for a later epoch is due at the start of that.
         due = (item for item in sessions if max(item.start_s, item.downlink.start_s) <= start_s)
+        due = (item for item in due if self._may_extend_epoch(item))
         min_deadline_s = max([min_deadline_s, *map(self._find_min_deadline_s, due)])
         min_deadline_s = min(min_deadline_s, deadline_s)
         arrivals_s = sorted(
@@ -301,6 +304,15 @@ class SessionScheduler:
         byte_count = math.ceil(bits / self._bits_per_byte / SLICE_ALIGNMENT) * SLICE_ALIGNMENT
         is_smaller = session.update_bounds[0] + byte_count < self._update_byte_count
         return byte_count if is_smaller else None
+
+    def _may_extend_epoch(self, session: _Session) -> bool:
+        """A link whose control data outlasts a step takes at most MAX_DELAY_SHARE of the time."""
+        report_s = session.control_bits / session.downlink.get_rate_bps(session.is_poll)
+        if session.plan_s + report_s <= self._ground_s:
+            return True
+        time_s, last_s = self._snapshot.time_s, self._state.clients["session_s"][session.satellite]
+        delay_s = self._find_min_deadline_s(session) - time_s
+        return bool(delay_s <= MAX_DELAY_SHARE * (time_s - last_s))
 
     def _find_min_deadline_s(self, session: _Session) -> float:
         """Return the earliest deadline with which session makes progress."""
