@@ -747,6 +747,7 @@ class Planner:
         draft, duration_s = draft_from(snapshot)
         usual_s = min(state.round_s, state.decision.outcome.round_s)
         since_s, state.delayed_since_s = state.delayed_since_s, UNSET
+        watched, state.watched_suspects = state.watched_suspects, UNSET
         if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
         if not (
@@ -756,9 +757,13 @@ class Planner:
             or snapshot.silent.any()
         ):
             return draft
+        suspects = tuple(np.flatnonzero(snapshot.silent).tolist())
+        has_new_suspects = watched is not UNSET and not {*suspects} <= {*watched}
         if since_s is UNSET or snapshot.follows_outage:
             since_s = snapshot.time_s
-        state.delayed_since_s = since_s
+        elif has_new_suspects and since_s < state.busy_until_s:
+            since_s = snapshot.time_s  # They failed during a long round, and nobody has watched.
+        state.delayed_since_s, state.watched_suspects = since_s, suspects
         # If a link is still down, the satellites behind it become suspects.
         without_failures = replace(snapshot, failed_links=())
         if snapshot.failed_links:

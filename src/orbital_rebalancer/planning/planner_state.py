@@ -61,6 +61,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Deadline of the last round, or of the last transfer before training."""
     delayed_since_s: float | msgspec.UnsetType = msgspec.UNSET
     """Since when failures have made every possible round much longer than usual."""
+    watched_suspects: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The silent satellites in the last epoch that had delayed_since_s."""
     probe_bounds_s: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
     """Start and deadline of the last probe epoch."""
     poll_end_s: float | msgspec.UnsetType = msgspec.UNSET
