@@ -14,6 +14,10 @@
 **Fix.** The round waits for as many full counts as `min_participation` and the classes require. It waits for further slow satellites if the predictor expects that to be sooner, so that slightly slower ones are not dropped for good.
 With a numeric `min_participation`, the search's cost model takes the speed of the slowest required satellite. The job above now takes 70 rounds, in which all satellites draw 32 samples.
 
-**Cost.** Rounds with a fixed count take as long as their slowest trainer, also under a `slow_processor` fault. The choice of a leader still assumes the median speed.
+**A failure of this fix.** The independent test of the fixes ended two jobs early. A round waited for the sole holder of two classes, whose samples outlasted the horizon. And after a slowdown of 15 s,
+the next round was planned for 333 s, because a plan cannot end early when a processor recovers. So the rule now follows the nominal speeds, and a fault shrinks the count as it did before.
+A slow satellite is not eligible once its count outlasts the horizon, and the search for classes that the target can lack knows the whole count.
+
+**Cost.** Rounds with a fixed count take as long as their slowest trainer. The choice of a leader still assumes the median speed.
 
 **Tests.** `test_round_waits_for_the_fixed_samples_of_a_slow_satellite` and `test_slow_satellite_draws_its_fixed_samples_or_none` in `tests/planning/scheduling/test_round_rules.py`.

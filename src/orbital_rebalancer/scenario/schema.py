@@ -314,8 +314,8 @@ class TrainingSettings(Section, frozen=True):
         Count | Literal["auto"],
         describe_key(
             'Samples per satellite and round. With "auto" the planner chooses. A satellite draws '
-            "fewer only if its tiles, energy or contacts run short. A round waits for a slow "
-            "processor or leaves it out, as `min_participation` allows."
+            "fewer only if its tiles, energy or contacts run short, or under a fault. A round "
+            "waits for a slow processor if `min_participation` needs it and the horizon allows."
         ),
     ] = "auto"
     max_samples_per_round: Annotated[Count, describe_key('Upper bound for "auto".')] = 4096

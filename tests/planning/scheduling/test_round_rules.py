@@ -128,12 +128,12 @@ def test_standbys_are_not_reached_through_drained_relays():
     assert choose_standbys(world, snapshot, 0.0, np.arange(12) != 1) == (11, 10)
 
 
-def list_fixed_totals(directory, slow_tiles_per_s, min_participation, label_counts):
+def list_fixed_totals(directory, slow_tiles_per_s, min_participation, label_counts, horizon_s=2e4):
     """Return the first round's samples. sat0 is slow, and the two others train 100 tiles/s."""
     path = directory / "overrides.csv"
     path.write_text(f"satellite,tiles_per_s\nsat0,{slow_tiles_per_s}\n")
     overrides = {"constellation.overrides": str(path), "training.tiles_per_s": 100}
-    overrides |= {"planner.policy": "none", "training.algorithm": "fedavgm"}
+    overrides |= {"training.algorithm": "fedavgm", "training.horizon_s": horizon_s}
     overrides |= {"training.samples_per_round": 32, "training.min_participation": min_participation}
     scenario, world = build_table_world(3, connect_pairs([(3, 0), (3, 1), (3, 2)]), overrides)
     [schedule], _ = run_epochs(scenario, world, np.array(label_counts), 1)
@@ -151,3 +151,18 @@ def test_slow_satellite_draws_its_fixed_samples_or_none(tmp_path, min_participat
     assert list_fixed_totals(tmp_path, 90, min_participation, [[500, 500]] * 3) == [32, 32, 32]
     sole_holder = [[500, 500], [500, 0], [500, 0]]
     assert list_fixed_totals(tmp_path, 5, min_participation, sole_holder) == [32, 32, 32]
+
+
+def test_round_omits_a_satellite_whose_fixed_samples_outlast_the_horizon(tmp_path):
+    sole_holder = [[500, 500], [500, 0], [500, 0]]
+    assert list_fixed_totals(tmp_path, 0.05, "auto", sole_holder, horizon_s=600) == [0, 32, 32]
+
+
+def test_fixed_round_does_not_wait_for_a_processor_that_a_fault_has_slowed():
+    overrides = {"training.samples_per_round": 64, "training.min_participation": 1.0}
+    scenario, world = build_table_world(3, connect_pairs([(3, 0), (3, 1), (3, 2)]), overrides)
+    planner = build_planner(scenario, world, np.full((3, 2), 500))
+    snapshot = build_initial_snapshot(world, planner.initial_counts)
+    slowed = msgspec.structs.replace(snapshot, slow_rates=((0, 0, 0.05),))
+    deadline_s = planner.schedule_epoch(snapshot).deadline_s
+    assert planner.schedule_epoch(slowed).deadline_s < 2 * deadline_s

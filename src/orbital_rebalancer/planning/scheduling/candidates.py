@@ -115,18 +115,20 @@ class CandidateBuilder:
         self._tiles_per_s = self._estimate_speeds()
         self.median_tiles_per_s = float(np.median(self._tiles_per_s))
         self.sample_s = demand.cost.sample_cost / self.median_tiles_per_s
-        self.speed_shares = np.minimum(self._tiles_per_s / self.median_tiles_per_s, 1)
+        speed_shares = np.minimum(self._tiles_per_s / self.median_tiles_per_s, 1)
         self.batch_totals = np.clip(self.max_totals, 1, demand.min_sample_count)
         # A slow satellite takes part with a partial batch instead of delaying the deadline.
-        self._min_totals = np.maximum(np.floor(self.batch_totals * self.speed_shares), 1)
+        self._min_totals = np.maximum(np.floor(self.batch_totals * speed_shares), 1)
         self._min_training_s = self.compute_training_times(self._min_totals)
         longest_s = max(self.compute_median_time(demand.min_sample_count), training.contact_wait_s)
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
-        if training.samples_per_round != "auto":  # A processor's speed never cuts a fixed count.
-            self._min_totals = np.where(self.speed_shares < 1, self.max_totals, self.batch_totals)
-            self._min_totals = np.maximum(self._min_totals, 1)
-            self._min_training_s = self.compute_training_times(self._min_totals)
+        slowdowns = self._tiles_per_s / world.tiles_per_s
+        self.quota_totals = self.max_totals * np.minimum(slowdowns / np.median(slowdowns), 1) // 1
+        """A fixed samples_per_round, which shrinks only while a fault slows the processor."""
+        self.is_slow = world.tiles_per_s < world.median_tiles_per_s
+        if training.samples_per_round != "auto":
+            self._require_quotas()
         if demand.is_direct:
             targets = search.links.target[search.links.source >= world.satellite_count]
             self.reachable &= np.isin(np.arange(world.satellite_count), targets)
@@ -140,6 +142,16 @@ class CandidateBuilder:
         self._holds_class = snapshot.held_counts > 0
         self._held_counts = snapshot.held_counts.astype(np.float64)
         self._tile_counts = snapshot.held_counts.sum(1)
+
+    def _require_quotas(self) -> None:
+        """Let a slow satellite draw its whole quota, or nothing if that outlasts the horizon."""
+        quotas = np.maximum(self.quota_totals, 1)
+        self._min_totals = np.where(self.is_slow, quotas, self._min_totals)
+        self._min_training_s = self.compute_training_times(self._min_totals)
+        arrivals_s = self.search.arrivals_s
+        return_s = arrivals_s - self.search.start_s + self.demand.ground_s
+        is_late = arrivals_s + self._min_training_s + return_s > self.training.horizon_s
+        self.reachable &= ~(self.is_slow & is_late)
 
     def _estimate_speeds(self) -> FloatArray:
         """Return each satellite's tiles_per_s, as the reports have measured it.

@@ -101,8 +101,8 @@ def _add_slow_trainers(
     builder: CandidateBuilder, best: Candidate, duration_s: float, max_s: float
 ) -> Candidate:
     """Return best, or a cheaper round in which slower satellites draw samples_per_round too."""
-    is_late = best.eligible & (builder.speed_shares < 1) & (best.sample_totals == 0)
-    times_s = builder.compute_training_times(builder.max_totals)
+    is_late = best.eligible & builder.is_slow & (best.sample_totals == 0)
+    times_s = builder.compute_training_times(builder.quota_totals)
     delays_s = (times_s - best.forest.windows_s)[is_late & (best.forest.windows_s > 0)]
     for delay_s in np.unique(np.quantile(delays_s, DELAY_QUANTILES)) if len(delays_s) else ():
         trial = builder.build_candidate(min(TIGHT_RATIO * (duration_s + float(delay_s)), max_s))
@@ -138,7 +138,7 @@ def _count_complete(builder: CandidateBuilder, duration_s: float) -> int:
 def _count_quotas(builder: CandidateBuilder, candidate: Candidate) -> int:
     """Return how many satellites draw samples_per_round.
 
-    A satellite that is short of energy or tiles has a lower quota.
+    A satellite that is slowed by a fault, or short of energy or tiles, has a lower quota.
     """
-    quotas = np.minimum(builder.max_totals, candidate.affordable_totals)
+    quotas = np.minimum(builder.quota_totals, candidate.affordable_totals)
     return int((candidate.sample_totals >= np.maximum(quotas, 1)).sum())

@@ -16,7 +16,7 @@ from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
 
 STRAGGLER_RATIO = 10.0
-"""A straggler needs over this multiple of the search's round duration for one sample,
+"""A straggler needs over this multiple of the search's round duration for its fewest samples,
 with the model on its fastest links."""
 
 
@@ -37,7 +37,9 @@ def find_omitted_classes(
     if max_absent_share < 1 / class_count - 1e-9 or state.overrun > 1 or training.has_recall_target:
         return np.zeros(class_count, bool)
     counts, max_s = snapshot.held_counts, STRAGGLER_RATIO * state.decision.outcome.round_s
-    sample_s = compute_work(option.demand.cost, 1) / world.tiles_per_s
+    min_totals = 1 if training.samples_per_round == "auto" else counts.sum(1)
+    work = compute_work(option.demand.cost, np.minimum(min_totals, training.sample_limit))
+    sample_s = work / world.tiles_per_s
     is_fast = sample_s + _estimate_link_times(world, snapshot, option.demand.cost, max_s) <= max_s
     is_slow = counts.any(0) & (is_fast @ counts == 0)
     if not is_slow.any():
