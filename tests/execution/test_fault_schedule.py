@@ -167,3 +167,12 @@ def test_overlapping_outage_after_the_horizon_is_charged_but_not_recorded():
     boundary = FaultSchedule(faults, LOCAL_SATELLITES, horizon_s=50).begin_attempt(1, 0, 10, {})
     assert [event.time_s for event in boundary.begun] == [5, 40]
     assert boundary.outage_s == 300
+
+
+def test_crash_stays_armed_while_the_clock_is_behind_the_plan_that_reached_it():
+    crash = Fault(29.0, "crash", (1,), False, 5.0)
+    schedule = FaultSchedule([crash], range(4))
+    assert schedule.begin_attempt(4, 26, 26, {}, is_led_by_ground=False).armed == []
+    assert schedule.begin_attempt(5, 27, 30, {}, is_led_by_ground=False).armed == [crash]
+    boundary = schedule.begin_attempt(5, 28, 28, {}, is_led_by_ground=False)
+    assert (boundary.armed, boundary.fired, boundary.dead) == ([crash], [], set())

@@ -192,6 +192,13 @@ class FaultSchedule:
         unfired_ids = self._snapshot_rows.keys() - self._fired_ids
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
+        # A leader that gets its answer late executes an earlier attempt, which may end later.
+        boundary.armed.extend(
+            msgspec.structs.replace(fault, includes_coordinator=False)
+            for key, fault in self._active.items()
+            if fault.time_s > deadline_s and fault.kind in PROCESS_FAULT_KINDS
+            if key in self._begun_ids and fault.targets
+        )
         self._advance_outages(previous_s, reached_s, deadline_s, boundary)
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
