@@ -47,3 +47,5 @@ The forecast stops once it has spent the budget, so it plans no more epochs than
 
 The independent test of the users' tasks found a job that ended with 0 of 5 Wh spent. A training is debited when it begins, and those of three slow satellites cost 18 Wh. An epoch that did not fit ended the job.
 Such an epoch is now planned again, with an equal part of the remaining budget for each session, which shortens or omits the expensive trainings. The job reaches its target with 0.19 Wh. An epoch that fits is unchanged.
+
+At first a shortened training could take its session's whole part. The independent test of the fixes showed a job that then spent 2.999 of 3 Wh, and could not return one update. A training now gets half of the part.

@@ -129,3 +129,12 @@ def test_fedbuff_goes_on_although_a_slow_training_exceeds_the_budget(tmp_path):
     settings |= {"training.objective": "accuracy", "training.energy_budget_wh": 5}
     schedules, spent_wh = run_job(settings)
     assert schedules[-1].deadline_s > 90 and spent_wh <= 5
+
+
+@pytest.mark.simulated
+def test_fedbuff_keeps_energy_to_return_the_updates_of_shortened_trainings():
+    settings = COMMON_OVERRIDES | {"training.objective": "accuracy", "training.horizon_s": 2000}
+    settings |= {"ground.rate_bps": 1e8, "training.samples_per_round": 40}
+    settings |= {"ground.uplink_rate_bps": 1e9}
+    schedules, _ = run_job(settings | {"training.batch_size": 1, "training.energy_budget_wh": 0.8})
+    assert sum(len(item.exchange.list_completed_updates()) for item in schedules) >= 3

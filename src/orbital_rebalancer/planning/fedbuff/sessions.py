@@ -32,6 +32,8 @@ MIN_AFFORDABLE_UPLINK_S = 10.0
 """A satellite charges until it can use a link for this long, or for the rest of its tensor."""
 MAX_DELAY_SHARE = 0.1
 """Of the time since a satellite's last session."""
+TRAINING_BUDGET_SHARE = 0.5
+"""Of SessionScheduler.max_session_wh, for a model and its training. The rest returns the update."""
 MAX_PASS_S = 900.0
 """A satellite that stays in contact for longer returns its update at once."""
 RANGE_BITS = 8 * 19
@@ -267,7 +269,9 @@ class SessionScheduler:
         latest_s = min(downlink.end_s, arrival_s - downlink.light_s - MARGIN_S) - session.report_s
         if session.report_start_s <= latest_s and session.report_s <= max_report_s:
             max_slice_s = min(max_slice_s, latest_s - session.plan_arrival_s)
-            self._set_slice(session, max_slice_s, spare_j - session.report_s * transmit_w)
+            spare_j -= session.report_s * transmit_w
+            max_j = TRAINING_BUDGET_SHARE * self.max_session_wh * HOUR_S
+            self._set_slice(session, max_slice_s, min(spare_j, max_j))
             return bool(session.byte_count or session.update_epoch or session.is_poll)
         if not session.update_epoch or (min_count := self._count_min_update_bytes(session)) is None:
             return False
