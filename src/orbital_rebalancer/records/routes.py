@@ -16,7 +16,7 @@ class FailureRecord(msgspec.Struct, frozen=True, array_like=True, order=True):
     """Until expiry_s, the link between two nodes is expected to have factor times its rate.
 
     first <= second. If they are equal, the record covers every link to that satellite. A factor
-    of 1 replaces the record of an outage that has ended.
+    of 1 replaces the record of an outage or a refusal that has ended.
     """
 
     first: int

@@ -174,7 +174,8 @@ class ProgressOracle:
         committed = snapshots[0].committed
         if not snapshots[0].is_training or not all(map(_is_modelled, faults)):
             return
-        trainers = set.intersection(*(_find_owners(item.committed) for item in snapshots))
+        owners = [_find_owners(item.committed) for item in snapshots]
+        trainers = set.intersection(*owners)
         trainers &= trainers if satellite is None else {satellite} - _find_buffered(committed)
         world, gate = self._job.world, self._job.build_gate(faults, None)
         planned, working = (
@@ -187,10 +188,10 @@ class ProgressOracle:
         for interval_s in self._exclude_leader_waits((working, planned), snapshots, start_s, end_s):
             time_s = max(committed.time_s, interval_s[0])
             arguments = committed.predict_idle_levels(world.energy, time_s), interval_s
-            counts = {node: working.count_cycles(node, *arguments) for node in sorted(trainers)}
-            if not any(counts.values()):
+            counts = {node: working.count_cycles(node, *arguments) for node in set.union(*owners)}
+            if not any(counts[node] for node in trainers):
                 continue
-            trainer = max(counts, key=counts.__getitem__)
+            trainer = max(sorted(trainers), key=counts.__getitem__)
             step_counts = [counts[trainer]]
             if step_size > 1:  # A step of FedBuff waits for the slowest satellite that it needs.
                 working_nodes = set(filter(working.has_pass, counts))
@@ -198,7 +199,7 @@ class ProgressOracle:
                 if len(step_counts) < step_size:  # Only a pass shows that the others have failed.
                     failed_nodes = filter(planned.has_pass, counts.keys() - working_nodes)
                     step_counts += (planned.count_cycles(node, *arguments) for node in failed_nodes)
-            yield Stall(min(step_counts), *interval_s, trainer, satellite)
+            yield Stall(min(counts[trainer], *step_counts), *interval_s, trainer, satellite)
 
     @staticmethod
     def _exclude_leader_waits(

@@ -19,6 +19,7 @@ from orbital_rebalancer.protocol.orbit.failure_records import (
     MAX_RECORD_COUNT,
     OUTAGE_RETENTION_S,
     encode_failures,
+    find_link_factor,
     list_recoveries,
     merge_failures,
 )
@@ -155,9 +156,33 @@ def test_records_expire_but_the_last_outage_is_retained():
 
 def test_completed_hop_ends_the_outages_of_its_link_and_ends():
     records = FailureRecord(1, 1, 100.0), FailureRecord(1, 2, 100.0), FailureRecord(3, 3, 100.0)
-    recoveries = list_recoveries(records, PlannedHop(2, 1, 0.0, 10.0), 10.0)
+    recoveries = list_recoveries(records, PlannedHop(2, 1, 0.0, 10.0), 1.0, 10.0)
     merged = merge_failures([*recoveries, *records], 10.0)
     assert [record for record in merged if record.is_outage] == [records[2]]
+
+
+@pytest.mark.parametrize(("bits", "expected_factor"), [(400.0, 0.0), (500.0, 1.0)])
+def test_completed_hop_ends_the_refusal_of_a_parcel_of_its_size(bits, expected_factor):
+    refusal, slow_link = FailureRecord(1, 2, 305.0, min_bits=500.0), FailureRecord(1, 2, 400.0, 0.1)
+    recoveries = list_recoveries((refusal, slow_link), PlannedHop(2, 1, 0.0, 10.0), bits, 10.0)
+    merged = merge_failures([*recoveries, refusal, slow_link], 10.0)
+    assert [record.factor for record in merged] == [expected_factor, 0.1]
+    assert find_link_factor(merged, 1, 2) == 0.1
+
+
+def test_parcel_leaves_its_detour_once_another_has_crossed_the_contact_that_refused_it():
+    """The ground's Grant waits for contact 7, because sat1 has refused it on contact 3."""
+    refusal, hop = FailureRecord(1, 1, 310.0, min_bits=5e3), PlannedHop(4, 1, 0.0, 20.1)
+    probe = Parcel("4-20000-2", "Notice", 0, 1, 2, 1e4, 0, (3, 5), 20.0, 1, planned_hops=(hop,))
+    grant = replace(probe, bundle="4-10000-1", kind="Grant", route=(7,), avoided_contacts=(3,))
+    grant = replace(grant, planned_hops=(PlannedHop(4, 2, 200.0, 200.1),))
+    grant = replace(grant, failures=encode_failures((refusal,)))
+    queue = BundleQueue(clock_s=20.1, outbox=[grant], failures=(refusal,))
+    outbox = ParcelOutbox(4, 4, queue, {grant.key: b""})
+    outbox.note_completed_hop(probe)
+    request = next(outbox.review_parcels()).request
+    assert request.avoided_contacts == ()
+    assert [record.factor for record in request.failures] == [1.0]
 
 
 def test_records_fit_the_charge_for_a_header():

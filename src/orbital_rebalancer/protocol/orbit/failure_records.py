@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.protocol.leading.suspicion import LINK_AVOIDANCE_S
 from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.routes import FailureRecord, PlannedHop
+from orbital_rebalancer.records.routes import RECHARGE_S, FailureRecord, PlannedHop
 
 MAX_RECORD_COUNT = 24
 """Those that expire last. Their encoding fits the charge for a parcel's header."""
@@ -44,14 +44,22 @@ def merge_failures(records: Iterable[FailureRecord], time_s: float) -> FailureRe
     return tuple(valid)
 
 
-def list_recoveries(records: FailureRecords, hop: PlannedHop, time_s: float) -> FailureRecords:
-    """Return the records that end those outages of records which the completed hop disproves."""
+def list_recoveries(
+    records: FailureRecords, hop: PlannedHop, bits: float, time_s: float
+) -> FailureRecords:
+    """Return the records that end the outages and refusals which the completed hop disproves.
+
+    Each outlasts the record that it replaces.
+    """
     link = min(hop.source, hop.target), max(hop.source, hop.target)
     working = link, (hop.source, hop.source), (hop.target, hop.target)
     return tuple(
-        replace(item, expiry_s=time_s + LINK_AVOIDANCE_S, factor=1.0)
+        replace(
+            item, expiry_s=time_s + (RECHARGE_S if item.min_bits else LINK_AVOIDANCE_S), factor=1.0
+        )
         for item in records
-        if item.is_outage and item.expiry_s > time_s and (item.first, item.second) in working
+        if not item.factor and item.min_bits <= bits
+        if item.expiry_s > time_s and (item.first, item.second) in working
     )
 
 
@@ -59,13 +67,13 @@ def find_link_factor(records: FailureRecords, source: int, target: int) -> float
     """Return the recorded factor of a slow link, or 1."""
     ends = min(source, target), max(source, target)
     factors = (item.factor for item in records if (item.first, item.second) == ends)
-    return next(filter(None, factors), 1.0)
+    return next((factor for factor in factors if 0 < factor < 1), 1.0)
 
 
 def affects_route(records: FailureRecords, parcel: Parcel, time_s: float) -> bool:
-    """Whether one of records covers a hop of parcel, or ends an outage that its route avoids."""
+    """Whether one of records covers a hop of parcel, or ends a failure that its route avoids."""
     avoided = {
-        (item.first, item.second) for item in decode_failures(parcel.failures) if item.is_outage
+        (item.first, item.second) for item in decode_failures(parcel.failures) if not item.factor
     }
     if any(item.factor == 1 and (item.first, item.second) in avoided for item in records):
         return True

@@ -87,13 +87,20 @@ class ParcelOutbox:
     def note_completed_hop(self, parcel: Parcel) -> None:
         """Both ends of the first hop of parcel work, so the parcels that await them go on."""
         for hop in parcel.planned_hops[:1] if self._queue.failures else ():
-            self.add_failures(list_recoveries(self._queue.failures, hop, self._time_s))
+            bits = parcel.bits if parcel.is_urgent else 0.0  # A tensor may have drained an end.
+            self.add_failures(list_recoveries(self._queue.failures, hop, bits, self._time_s))
             self._queue.outbox = [
                 replace(other, ready_s=min(other.ready_s, self._time_s))
                 if other.awaits_recovery and other.route[0] == parcel.route[0]
                 else other
                 for other in self._queue.outbox
             ]
+            for index, other in enumerate(self._queue.outbox):
+                if other.is_ground_traffic and parcel.route[0] in other.avoided_contacts:
+                    contacts = tuple(
+                        item for item in other.avoided_contacts if item != parcel.route[0]
+                    )
+                    self._queue.outbox[index] = replace(other, avoided_contacts=contacts)
 
     def note_delivery(self, parcel: Parcel) -> None:
         if parcel.spare_copies is not None:
