@@ -148,6 +148,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [streaming-check](streaming-check.md): Checking a long run in bounded memory.
 - [deterministic-simulator](deterministic-simulator.md): Running the protocol on a simulated network and disk.
 - [lease-simulation](lease-simulation.md): Testing the lease protocol.
+- [progress-oracle](progress-oracle.md): Failing a seed that stalls in mission time.
 - [start-simulator](start-simulator.md): Simulating starts, stops and restored directories.
 - [fault-check](fault-check.md): An independent audit of real runs under real faults.
 - [promise-audit](promise-audit.md): The list of promises, and their audit with every pair of features.
