@@ -24,6 +24,9 @@ The independent test of the clients then passed two more through it. A PyTorch s
 were compared. The comparison now enters other objects, tensors and random generators, but not loggers, files or this package's objects. And a server's first loss in a module escaped under
 `training.whitening`, because the new processes ran only a job's first round, which then takes no step. They now run its second and third.
 
+The independent test of that fix found a false refusal: a PyTorch optimizer that each call creates anew has new tensors as keys. Such keys are now compared by their position. It also passed `itertools.count`
+through it, so an iterator that an attribute keeps from one call to the next is refused.
+
 ## Fix
 The trial rounds apply the last option to `train` and `compute_step`, under every model. The error names the class, and the attribute or the difference.
 

@@ -10,7 +10,7 @@ import pickle
 import random
 import sys
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from types import ModuleType
 from typing import TypeVar
 
@@ -46,7 +46,10 @@ def _freeze_value(value: object) -> object:
         if depth == MAX_DEPTH:
             return None
         if isinstance(item, Mapping):
-            return {key: freeze_item(child, depth + 1) for key, child in list(item.items())}
+            return {  # An optimizer's keys are tensors, which each call may create anew.
+                key if isinstance(key, str | int | tuple) else index: freeze_item(child, depth + 1)
+                for index, (key, child) in enumerate(list(item.items()))
+            }
         if isinstance(item, list | tuple | deque):
             return [freeze_item(child, depth + 1) for child in item]
         if _is_helper_object(item) and id(item) not in visited_ids:
@@ -65,6 +68,11 @@ def _is_helper_object(value: object) -> bool:
     is_own = type(value).__module__.partition(".")[0] == __name__.partition(".")[0]
     is_excluded = is_own or isinstance(value, type | ModuleType | logging.Logger | io.IOBase)
     return hasattr(value, "__dict__") and not is_excluded
+
+
+def _is_opaque_iterator(value: object) -> bool:
+    """Whether value has a position that cannot be read, like itertools.cycle or a generator."""
+    return isinstance(value, Iterator) and not isinstance(value, io.IOBase)
 
 
 def _get_user_object(owner: Owner) -> Owner:
@@ -101,8 +109,11 @@ def call_twice(call: Callable[[], Result], owner: Owner) -> Result:
     """
     result, attributes = call(), vars(_get_user_object(owner))
     expected = {name: _freeze_value(value) for name, value in attributes.items()}
+    iterators = [value for value in attributes.values() if _is_opaque_iterator(value)]
     require_equal_results(result, call(), owner)
     for name, value in attributes.items():
+        if any(value is iterator for iterator in iterators):
+            raise _build_error(owner, f"shared the iterator self.{name}")
         if _freeze_value(value) != expected.get(name):
             raise _build_error(owner, f"changed self.{name}")
     return result

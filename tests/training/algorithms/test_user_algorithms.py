@@ -1,5 +1,6 @@
 """What a user's algorithm writes reaches the model, the server and the next round unchanged."""
 
+import itertools
 import logging
 import sys
 from types import SimpleNamespace
@@ -380,8 +381,14 @@ class SchedulerServer(Server):
         return task.change / (1 + scheduler.step_count // 100)
 
 
+class IteratorServer(Server):
+    def compute_step(self, task):
+        return task.change / (1 + next(vars(self).setdefault("calls", itertools.count())) // 100)
+
+
 class CachingClient(Client):
     def train(self, task):
+        self.batches, self.optimizer_state = iter(range(3)), {object(): np.ones(2)}
         self.helper = SimpleNamespace(logger=logging.getLogger(__name__), owner=self)
         mask = vars(self).setdefault("mask", np.arange(self.layout.size) % 2)
         self.scratch = MODULE_STATE["scratch"] = super().train(task) * mask
@@ -404,6 +411,7 @@ def validate_algorithm(**settings):
         (RunningMaximumClient, Server, "RunningMaximumClient.train with equal tasks returned"),
         (Client, FirstScaleServer, "FirstScaleServer.compute_step with equal tasks returned"),
         (Client, LateDecayServer, "changed self.step_count"),
+        (Client, IteratorServer, "shared the iterator self.calls"),
         (Client, SchedulerServer, "changed self.scheduler"),
         (FirstPeakClient, Server, "FirstPeakClient.train with equal tasks returned"),
         (ModuleMaximumClient, Server, "ModuleMaximumClient.train with equal tasks returned"),
