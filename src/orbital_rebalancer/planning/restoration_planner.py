@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leadership.timeline import build_timeline
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -86,41 +86,54 @@ def should_postpone_restoration(
 def must_restore_now(
     scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
 ) -> bool:
-    """Return whether the missing tiles fit into the remaining uplinks, but not after delay_s."""
-    if _can_restore_later(scenario, world, snapshot, delay_s, time_share):
+    """Return whether some owner would have too few uplinks after delay_s, because of that delay.
+
+    Its uplinks must suffice now, or the delay must cost most of them.
+    """
+    later = _compute_later_shares(scenario, world, snapshot, delay_s, time_share)
+    if not (is_short := later < MIN_CAPACITY_RATIO).any():
         return False
-    return _has_uplink_capacity(scenario, world, snapshot, snapshot.time_s, time_share)
+    now = _compute_carried_shares(scenario, world, snapshot, snapshot.time_s, time_share)
+    return bool((is_short & ((now >= 1) | (later < now / 2))).any())
 
 
 def _can_restore_later(
     scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
 ) -> bool:
     """Return whether the missing tiles fit into the uplinks from a later round to the horizon."""
+    shares = _compute_later_shares(scenario, world, snapshot, delay_s, time_share)
+    return bool((shares >= MIN_CAPACITY_RATIO).all())
+
+
+def _compute_later_shares(
+    scenario: Scenario, world: World, snapshot: PlannerInput, delay_s: float, time_share: float
+) -> FloatArray:
     version_s = snapshot.time_s / len(snapshot.accuracies) if snapshot.accuracies else 0.0
     start_s = snapshot.time_s + delay_s + RESTORATION_DELAY_VERSION_COUNT * version_s + MIN_WAIT_S
-    return _has_uplink_capacity(scenario, world, snapshot, start_s, time_share / MIN_CAPACITY_RATIO)
+    return _compute_carried_shares(scenario, world, snapshot, start_s, time_share)
 
 
-def _has_uplink_capacity(
+def _compute_carried_shares(
     scenario: Scenario, world: World, snapshot: PlannerInput, start_s: float, time_share: float
-) -> bool:
-    """Return whether time_share of the uplinks from start_s to the horizon carries the tiles.
+) -> FloatArray:
+    """Return the capacity of time_share of each responsive owner's uplinks from start_s on.
 
-    Each responsive owner needs the capacity for all tiles, since the owners may share their links.
+    Its unit is all missing tiles, since the owners may share their links. The sums end at the
+    horizon, or once all have reached MIN_CAPACITY_RATIO.
     """
     counts = snapshot.missing_counts.sum(1) * ~snapshot.silent
-    remaining_bits = 8.0 * scenario.data.tile_bytes * counts.sum() * (counts > 0)
-    end_s = min(scenario.training.horizon_s, world.contacts.end_s)
-    while remaining_bits.max() > 0 and start_s < end_s:
+    missing_bits, owners = 8.0 * scenario.data.tile_bytes * counts.sum(), np.flatnonzero(counts)
+    shares, end_s = np.zeros(len(owners)), min(scenario.training.horizon_s, world.contacts.end_s)
+    while (shares < MIN_CAPACITY_RATIO).any() and start_s < end_s:
         span_s, later = min(CAPACITY_WINDOW_S, end_s - start_s), replace(snapshot, time_s=start_s)
         timeline = build_timeline(world, later, span_s, CAPACITY_SLOT_COUNT, is_lasting=True)
         ground_bps = timeline.compute_ground_rates()
         rates_bps = np.minimum(ground_bps, timeline.uplink_bps + timeline.mesh_bps)
         if snapshot.leader is not None:  # It returns its lease only while it reaches a station.
             rates_bps *= ground_bps[:, [snapshot.leader]] > 0
-        remaining_bits -= time_share * np.diff(timeline.bounds_s) @ rates_bps
+        shares += time_share * np.diff(timeline.bounds_s) @ rates_bps[:, owners] / missing_bits
         start_s += CAPACITY_WINDOW_S
-    return bool(remaining_bits.max() <= 0)
+    return shares
 
 
 def _predicts_target(training: TrainingSettings, snapshot: PlannerInput) -> bool:

@@ -260,6 +260,17 @@ def test_ground_that_trains_restores_tiles_in_the_last_pass_of_their_owner(
     assert (start_s >= 150) == is_postponed
 
 
+@pytest.mark.parametrize(("tiles_per_s", "tile_bytes"), [(8, 1e7), (0.7, 2e6)])
+def test_owner_with_too_short_a_last_pass_blocks_no_other(tmp_path, tiles_per_s, tile_bytes):
+    """With slow rounds, the pass of sat1 has one plan each for its loss, uplink and receipts."""
+    rows = ["gs0,sat0,0,9000,1e8", "gs1,sat1,50,140,1e8", "gs2,sat2,50,70,1e8"]
+    settings = write_contacts(tmp_path, rows, (0, 3)) | UNREACHED_TARGET | DOWNLINK
+    settings |= {"ground.tiles_per_s": tiles_per_s, "data.tile_bytes": tile_bytes}
+    faults = [build_fault("wipe_disk", (2,), 20, 20)]
+    cluster = run_with_wiped_disk(tmp_path, settings, faults, time_s=20)
+    assert not cluster.leader.committed.restorable_counts[1].any()
+
+
 def test_late_loss_is_restored_in_part(tmp_path):
     """All 40 tiles need 128 s on one uplink."""
     cluster = run_with_wiped_disk(tmp_path, FIXED_DURATION | {"data.tile_bytes": 4e8}, time_s=240)

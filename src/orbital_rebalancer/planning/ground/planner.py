@@ -62,7 +62,8 @@ class GroundState(msgspec.Struct):
     next_poll_s: float = 0.0
     next_restoration_s: float = 0.0
     missing_ground_count: int | msgspec.UnsetType = msgspec.UNSET
-    """That of the last snapshot, unless it was 0."""
+    restorable_count: int | msgspec.UnsetType = msgspec.UNSET
+    """Both are those of the last snapshot, unless they were 0."""
 
 
 def decode_ground_state(snapshot: PlannerInput) -> GroundState:
@@ -145,6 +146,10 @@ class GroundPlanner:
         if snapshot.missing_ground_count > (state.missing_ground_count or 0):
             state.next_plan_s = state.next_poll_s = time_s
         state.missing_ground_count = snapshot.missing_ground_count or msgspec.UNSET
+        restorable_count = int(snapshot.missing_counts.sum())
+        if restorable_count > (state.restorable_count or 0):  # The owner's pass may soon end.
+            state.next_plan_s = time_s
+        state.restorable_count = restorable_count or msgspec.UNSET
         if time_s < state.next_plan_s:
             return None
         if time_s + MIN_WAIT_S >= min(self.world.contacts.end_s, self.scenario.training.horizon_s):
@@ -163,7 +168,10 @@ class GroundPlanner:
         max_count = math.ceil(max_count / len(intact_counts))
         poll_s = self._choose_poll_interval(snapshot)
         polls_all = self._needs_loss_reports(snapshot) or snapshot.captures is not None
-        polls_all = polls_all and time_s >= state.next_poll_s
+        awaits_receipts = bool(
+            (snapshot.open_transfers.rows["source"] >= len(snapshot.silent)).any()
+        )
+        polls_all = (polls_all or awaits_receipts) and time_s >= state.next_poll_s
         has_uplinks = (
             time_s >= state.next_restoration_s
             and self._has_restorable_tiles(snapshot)
