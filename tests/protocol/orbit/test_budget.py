@@ -159,8 +159,9 @@ def test_fork_of_a_relay_with_an_old_disk_stays_within_the_budget(tmp_path, age_
 
 
 def test_former_leader_with_an_old_disk_stays_within_the_budget(tmp_path):
-    job = build_budget_job(tmp_path, 4)
-    cluster = run_job(job, [build_fault("stale_disk", (0,), 60, 105)], successors={4: 1})
+    """The stations are down, since their answer to its heartbeat would stop it before any plan."""
+    faults = [build_fault("stale_disk", (0,), 60, 105), build_fault("crash", (4, 5), 59, 75)]
+    cluster = run_job(build_budget_job(tmp_path, 4), faults, successors={4: 1})
     leaders = [plan.schedule.leader for plan in list_records(cluster, Plan)]
     assert 0 in leaders[leaders.index(1) :]
     assert "is exhausted" in get_finish(cluster).reason
