@@ -14,7 +14,7 @@ A restarted host records its faults again, so no gap in a history can make an ho
 | A parcel's load must not lie in an outage | Both ends act at the parcel's arrival, a light time later. The rule now uses the time in the debit's key. |
 | A fault lasts for its `duration_s` | For `stale_disk`, that is the age of the copy. |
 
-**The rule then found a bug of the product**, in simulator seed 12043001. A leader got the answer to its call late, after the time service had advanced its clock twice. Those boundaries preceded the
+**The rule then found a bug of the product**, in simulator seeds 12043001 and 4043128. A leader got the answer to its call late, after the time service had advanced its clock twice. Those boundaries preceded the
 leader's scheduled pause, so they no longer armed it, and the leader trained through it. A crash or pause that an attempt has reached now stays armed, as the outages of a share already did.
 The test is `test_crash_stays_armed_while_the_clock_is_behind_the_plan_that_reached_it` in `tests/execution/test_fault_schedule.py`.
 
