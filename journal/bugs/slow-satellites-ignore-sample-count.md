@@ -18,6 +18,9 @@ With a numeric `min_participation`, the search's cost model takes the speed of t
 the next round was planned for 333 s, because a plan cannot end early when a processor recovers. So the rule now follows the nominal speeds, and a fault shrinks the count as it did before.
 A slow satellite is not eligible once its count outlasts the horizon, and the search for classes that the target can lack knows the whole count.
 
+If passes were too short for the count, the others drew a part of it, but satellites that were 2% slower than the median drew nothing: 12 rounds instead of 112.
+A slow satellite now draws a part as well if no deadline would let it return the whole count, or if the contacts allow no complete round.
+
 **Cost.** Rounds with a fixed count take as long as their slowest trainer. The choice of a leader still assumes the median speed.
 
 **Tests.** `test_round_waits_for_the_fixed_samples_of_a_slow_satellite` and `test_slow_satellite_draws_its_fixed_samples_or_none` in `tests/planning/scheduling/test_round_rules.py`.

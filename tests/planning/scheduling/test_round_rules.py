@@ -1,6 +1,7 @@
 """The cost of a round's shape, and the rules that depend on energy."""
 
 import dataclasses
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
@@ -166,3 +167,14 @@ def test_fixed_round_does_not_wait_for_a_processor_that_a_fault_has_slowed():
     slowed = msgspec.structs.replace(snapshot, slow_rates=((0, 0, 0.05),))
     deadline_s = planner.schedule_epoch(snapshot).deadline_s
     assert planner.schedule_epoch(slowed).deadline_s < 2 * deadline_s
+
+
+@pytest.mark.parametrize("short_count", [1, 3])
+def test_short_pass_cuts_the_fixed_samples_of_a_slow_satellite_too(short_count):
+    """200 samples take about 200 s, and a short pass lasts 100 s."""
+    contacts = connect_pairs([(3, index) for index in range(short_count)], 0, 100)
+    contacts += connect_pairs([(3, index) for index in range(short_count, 3)])
+    scenario, world = build_table_world(3, contacts, {"training.samples_per_round": 200})
+    world = replace(world, tiles_per_s=np.array([1.0, 1.1, 1.1]))
+    [schedule], _ = run_epochs(scenario, world, np.full((3, 2), 500), 1)
+    assert 0 < schedule.sample_counts[0].sum() < 200

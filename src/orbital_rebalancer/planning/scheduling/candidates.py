@@ -127,6 +127,7 @@ class CandidateBuilder:
         self.quota_totals = self.max_totals * np.minimum(slowdowns / np.median(slowdowns), 1) // 1
         """A fixed samples_per_round, which shrinks only while a fault slows the processor."""
         self.is_slow = world.tiles_per_s < world.median_tiles_per_s
+        self._partial_totals = self._min_totals
         if training.samples_per_round != "auto":
             self._require_quotas()
         if demand.is_direct:
@@ -152,6 +153,17 @@ class CandidateBuilder:
         return_s = arrivals_s - self.search.start_s + self.demand.ground_s
         is_late = arrivals_s + self._min_training_s + return_s > self.training.horizon_s
         self.reachable &= ~(self.is_slow & is_late)
+
+    def admit_partial_quotas(self, satellites: BoolArray | None = None) -> None:
+        """Let slow satellites draw a part of their quotas, like the others in a short contact.
+
+        By default these are the ones that exclude_late_returns has found unable to draw more.
+        """
+        satellites = self.reachable & ~self._can_return if satellites is None else satellites
+        if (self._min_totals > self._partial_totals)[satellites].any():
+            self._min_totals = np.where(satellites, self._partial_totals, self._min_totals)
+            self._min_training_s = self.compute_training_times(self._min_totals)
+            self.exclude_late_returns()
 
     def _estimate_speeds(self) -> FloatArray:
         """Return each satellite's tiles_per_s, as the reports have measured it.

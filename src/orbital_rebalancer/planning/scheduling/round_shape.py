@@ -76,14 +76,18 @@ def _search_candidates(builder: CandidateBuilder, previous_s: float) -> Candidat
     if highest_s <= 0:
         return None
     start_s = min(max(previous_s + builder.sample_s / 2, lowest_s), highest_s)
-    is_local = previous_s > 0 and builder.has_participation(start_s)
+    has_slow_quotas = training.samples_per_round != "auto" and builder.is_slow.any()
+    is_local = previous_s > 0 and not has_slow_quotas and builder.has_participation(start_s)
     if not is_local and (training.min_participation, training.samples_per_round) != ("auto",) * 2:
         builder.exclude_late_returns()
     if training.samples_per_round != "auto":
+        builder.admit_partial_quotas()
         quota_s = builder.compute_median_time(np.median(builder.max_totals[builder.reachable]))
         if duration_s := find_duration(partial(_count_complete, builder), quota_s, highest_s):
             best = builder.build_candidate(duration_s)
             return _add_slow_trainers(builder, best, duration_s, highest_s)
+        builder.admit_partial_quotas(builder.reachable)  # The contacts allow no complete round.
+        lowest_s = builder.compute_duration_range()[0]
     elif is_local:
         return _search_local_minimum(builder, builder.build_candidate(start_s), highest_s)
     if not (duration_s := find_duration(builder.has_participation, lowest_s, highest_s)):
