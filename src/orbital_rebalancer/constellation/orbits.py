@@ -84,16 +84,18 @@ def build_walker_orbits(
     altitude_km: float,
     inclination_deg: float,
     phasing: int,
+    phase_deg: float,
     start_day: float,
 ) -> WalkerOrbits:
     """Return a Walker delta pattern, named sat0, sat1, ... plane by plane.
 
-    At time 0, sat0 is at its ascending node, at right ascension 0.
+    At time 0, sat0 is phase_deg past its ascending node, which is at right ascension 0.
     """
     satellite_count = plane_count * satellites_per_plane
     planes, slots = np.divmod(np.arange(satellite_count), satellites_per_plane)
     node = 2 * np.pi * planes / plane_count
     phase = 2 * np.pi * (slots / satellites_per_plane + phasing * planes / satellite_count)[:, None]
+    phase += np.radians(phase_deg)
     inclination = np.full(satellite_count, np.radians(inclination_deg))
     radius_km = MEAN_RADIUS_KM + altitude_km
     tilt = np.cos(inclination)

@@ -77,6 +77,7 @@ def build_pattern_orbits(scenario: Scenario, start_day: float) -> WalkerOrbits:
         altitude_km=settings.altitude_km,
         inclination_deg=settings.inclination_deg,
         phasing=settings.phasing,
+        phase_deg=settings.phase_deg,
         start_day=start_day,
     )
 

@@ -56,6 +56,8 @@ from orbital_rebalancer.results.status import is_cell_resumed, register_grid_com
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 
+_SEED_OFFSET_KEYS = ("constellation.start_time", "constellation.phase_deg")
+"""A seed adds to the scenario's value."""
 MAX_CELL_COUNT = 100_000
 MAX_ATTEMPT_COUNT = 3
 """Attempts at a run without an unscheduled fault."""
@@ -212,8 +214,8 @@ def _require_applied_overrides(
 ) -> None:
     """Raise InputError if no cell has the value that scenario has for one of the keys in names."""
     for name, value in get_values(scenario).items():
-        if name == "constellation.start_time" and name not in cells[0].labels:
-            continue  # A seed adds its delay to this value.
+        if name in _SEED_OFFSET_KEYS and name not in cells[0].labels:
+            continue
         if name in names and all(get_values(cell.scenario)[name] != value for cell in cells):
             raise InputError(f"{name} has no effect, because the grid replaces it in every run.")
 

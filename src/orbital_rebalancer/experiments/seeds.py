@@ -38,7 +38,8 @@ def parse_seeds(seeds: str | Iterable[int]) -> list[int]:
 def apply_seed(scenario: Scenario, seed: int, vary_start_time: bool) -> Scenario:
     """Set the seed, and delay the start by up to a day that depends only on the seed.
 
-    Contact and sunlight tables are in mission time, so their start time stays fixed.
+    A Walker pattern does not follow the start time, so it advances by an angle of its own. Contact
+    and sunlight tables are in mission time, so their start stays fixed.
     """
     overrides: dict[str, object] = {"seed": seed}
     constellation = scenario.constellation
@@ -51,4 +52,7 @@ def apply_seed(scenario: Scenario, seed: int, vary_start_time: bool) -> Scenario
                 f"constellation.start_time: seed {seed} adds {delay_s} s, past the year 9999."
             ) from None
         overrides["constellation.start_time"] = start_time
+        if not constellation.elements:
+            angle_deg = random.Random(f"phase {seed}").randrange(3600) / 10
+            overrides["constellation.phase_deg"] = (constellation.phase_deg + angle_deg) % 360
     return apply_overrides(scenario, overrides, validate=False)

@@ -101,10 +101,13 @@ def draft_snapshot(inputs: Inputs, run_directory: Path) -> SnapshotDraft:
         signatures = summarize_signatures(inputs.trainer.model.weight_signatures)
     declared_names = [entry.file_names for entry in code.declared]
     compared_values = compared_names, inputs.class_names, signatures, declared_names
+    hashed_settings = dict(settings)
+    if not hashed_settings["constellation.phase_deg"]:  # The id of a job of format 8 lacks the key.
+        del hashed_settings["constellation.phase_deg"]
     manifest = Manifest(
         format_version=FORMAT_VERSION,
         reader_version=FORMAT_VERSION,
-        job_id=hash_value([settings, compared_values, _describe_sources(sources)]),
+        job_id=hash_value([hashed_settings, compared_values, _describe_sources(sources)]),
         settings=settings,
         file_names=file_names,
         code=code,

@@ -16,8 +16,10 @@ from orbital_rebalancer.scenario.schema import ONE_GRADIENT_ALGORITHMS, Scenario
 
 _WALKER_KEYS = [
     f"constellation.{name}"
-    for name in ("planes", "satellites_per_plane", "altitude_km", "inclination_deg", "phasing")
-]
+    for name in (
+        "planes", "satellites_per_plane", "altitude_km", "inclination_deg", "phasing", "phase_deg"
+    )
+]  # fmt: skip
 _LINK_KEYS = [name for name in get_keys() if name.startswith("links.")]
 _COMPUTED_CONTACT_KEYS = [
     *_LINK_KEYS,

@@ -65,6 +65,11 @@ class ConstellationSettings(Section, frozen=True):
         float, Meta(ge=0, le=180), describe_key("Inclination of every plane.")
     ] = 53.0
     phasing: Annotated[int, Meta(ge=0, le=10**8), describe_key("Walker phasing factor.")] = 1
+    phase_deg: Annotated[
+        float,
+        Meta(ge=0, le=360),
+        describe_key("Angle of sat0 from its ascending node at time 0. A grid's seeds vary it."),
+    ] = 0.0
     elements: Annotated[str | None, describe_file("TLE or OMM file. Replaces the Walker keys.")] = (
         None
     )
