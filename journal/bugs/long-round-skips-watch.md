@@ -9,7 +9,9 @@
 **Options.** A new watch after every long round would make a job with a lasting failure a third later. The lost share of the last round does not show new failures, since only a leader in orbit records it.
 
 **Fix.** The planner's state keeps the suspects during a delay. The watch starts anew if a long round ends with a further one.
+Seed 43079 then showed the same after a long watch, in whose last epoch three others had failed. A new suspect now always gets one more epoch, until the watch has lasted three times the round.
+Without that bound, a fleet in which failures keep coming would never train.
 
-**Cost.** At most a third of a long round for each such round. The new field is absent from older states, and without a delay.
+**Cost.** A third of a long round for each such round, or up to three rounds while every epoch finds a new suspect. The failure benchmark was not run for this change. The new field is absent from older states, and without a delay.
 
-**Test.** `test_second_long_round_waits_only_for_a_new_suspect` in `tests/protocol/orbit/test_loss_containment.py`.
+**Test.** `test_long_round_waits_again_only_for_a_new_suspect` in `tests/protocol/orbit/test_loss_containment.py`.

@@ -9,8 +9,8 @@
 **Fix.** A stride applies the same test to its first transfer, and otherwise keeps its leader. The planner now forecasts 2,886 s for that path, and lets the ground lead: 1,951 s.
 The first forecasts of `sparse`, `pairwise` and `rings` are unchanged on seed 300.
 
-**Not fixed.** The path search still proposes that transfer, and not the path that the slower fleet takes. Making it require the contact for twice the state's link time did not help:
-the ground still led, and the job took 2,541 s. `tests/known_issues/test_small_fleets.py` has the case.
+**Not fixed.** The path search still proposes that transfer, and not the path that the slower fleet takes. Making it require the contact for twice the state's link time changed nothing:
+the ground still led. At a later commit, the job took 2,541 s both with and without that change. `tests/known_issues/test_small_fleets.py` has the case.
 
 **Cost.** One more look at the contacts in a stride with a transfer.
 

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.processes
 
 @mark_known_issue("the path search proposes a leadership transfer that the leader then refuses")
 def test_faster_processor_does_not_delay_the_forecast_of_a_split_mesh(tmp_path, monkeypatch):
-    """The runs take 1,231 s and 1,951 s."""
+    """The runs take 1,231 s and 2,541 s."""
     monkeypatch.syspath_prepend(REPOSITORY_ROOT)
     fleets = importlib.import_module("benchmarks.planner.small_fleets")
     baseline_s, faster_s = (

@@ -430,6 +430,8 @@ class Planner:
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
+        suspects = tuple(np.flatnonzero(snapshot.silent).tolist())
+        state.watched_suspects = UNSET if state.delayed_since_s is UNSET else suspects
         draft = draft.add_probes(self.world, snapshot)
         if probes := self._schedule_probes(snapshot, state, draft):
             return replace(probes, start_s=start_s)
@@ -747,7 +749,6 @@ class Planner:
         draft, duration_s = draft_from(snapshot)
         usual_s = min(state.round_s, state.decision.outcome.round_s)
         since_s, state.delayed_since_s = state.delayed_since_s, UNSET
-        watched, state.watched_suspects = state.watched_suspects, UNSET
         if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
         if not (
@@ -757,13 +758,13 @@ class Planner:
             or snapshot.silent.any()
         ):
             return draft
-        suspects = tuple(np.flatnonzero(snapshot.silent).tolist())
+        suspects, watched = np.flatnonzero(snapshot.silent).tolist(), state.watched_suspects
         has_new_suspects = watched is not UNSET and not {*suspects} <= {*watched}
         if since_s is UNSET or snapshot.follows_outage:
             since_s = snapshot.time_s
         elif has_new_suspects and since_s < state.busy_until_s:
             since_s = snapshot.time_s  # They failed during a long round, and nobody has watched.
-        state.delayed_since_s, state.watched_suspects = since_s, suspects
+        state.delayed_since_s = since_s
         # If a link is still down, the satellites behind it become suspects.
         without_failures = replace(snapshot, failed_links=())
         if snapshot.failed_links:
@@ -777,7 +778,9 @@ class Planner:
         if snapshot.loss_share and snapshot.time_s - since_s < TUNING.link_retry_ratio * duration_s:
             return None  # While short rounds keep losing updates, a long one would hardly survive.
         # The failures may end at any time. Short epochs watch for that for a part of the round.
-        if snapshot.time_s - since_s >= limit_s or not (
+        # A new suspect gets at least one of them, unless failures keep coming.
+        watch_s = TUNING.link_retry_ratio * duration_s if has_new_suspects else limit_s
+        if snapshot.time_s - since_s >= watch_s or not (
             snapshot.slow_rates or snapshot.silent.any()
         ):
             return draft

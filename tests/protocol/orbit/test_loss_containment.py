@@ -185,7 +185,7 @@ def test_last_standby_moves_to_a_distant_plane_while_satellites_fail(mesh):
     assert sum_plane_offsets(np.arange(120) == 100) > sum_plane_offsets(snapshot.silent)
 
 
-def has_long_round(directory, waited_s, leader_has_tiles=True, watched=None, **snapshot_fields):
+def has_long_round(directory, waited_s, leader_has_tiles=True, watch=None, **snapshot_fields):
     """Without the suspect sat1, the leader reaches the others only after 250 s."""
     rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(3)]
     contacts = write_contacts(
@@ -202,8 +202,8 @@ def has_long_round(directory, waited_s, leader_has_tiles=True, watched=None, **s
         replace(snapshot, planner_state=planner.schedule_epoch(snapshot).planner_state)
     )
     state.delayed_since_s = 100.0 - waited_s
-    if watched is not None:  # A long round that began with these suspects has just ended.
-        state.watched_suspects, state.busy_until_s = watched, 100.0
+    if watch is not None:
+        state.watched_suspects, state.busy_until_s = watch
     snapshot = replace(snapshot, time_s=100.0, silent=np.arange(4) == 1, **snapshot_fields)
     held_counts = snapshot.held_counts.copy()
     held_counts[0] *= leader_has_tiles
@@ -220,9 +220,19 @@ def test_long_round_waits_for_a_suspect_and_needs_confirmed_trainers(
     assert has_long_round(tmp_path, waited_s, unconfirmed=unconfirmed) == has_round
 
 
-@pytest.mark.parametrize(("watched", "has_round"), [((1,), True), ((3,), False)])
-def test_second_long_round_waits_only_for_a_new_suspect(tmp_path, watched, has_round):
-    assert has_long_round(tmp_path, 90, watched=watched) == has_round
+@pytest.mark.parametrize(
+    ("watched", "waited_s", "last_round_end_s", "has_round"),
+    [
+        ((1,), 600, 100.0, True),
+        ((3,), 600, 100.0, False),
+        ((3,), 90, 0.0, False),
+        ((3,), 600, -600.0, True),
+    ],
+)
+def test_long_round_waits_again_only_for_a_new_suspect(
+    tmp_path, watched, waited_s, last_round_end_s, has_round
+):
+    assert has_long_round(tmp_path, waited_s, watch=(watched, last_round_end_s)) == has_round
 
 
 @pytest.mark.parametrize(("unconfirmed", "has_round"), [((), True), ((2, 3), False)])
