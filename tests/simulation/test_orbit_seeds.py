@@ -4,6 +4,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from orbital_rebalancer.planning.leadership.lease_planner import STATE_MODEL_COUNT
 from orbital_rebalancer.protocol.state import committed_state
 from orbital_rebalancer.simulation.orbit_jobs import (
     FIRST_ORBIT_SEED,
@@ -85,5 +86,7 @@ def test_drained_leader_transfers_leadership_although_the_path_search_is_skipped
     snapshot = replace(job.planner.build_initial_snapshot(), leader=0)
     assert planner.schedule_epoch(snapshot).successor is None
     levels_wh = snapshot.levels_wh.copy()
-    levels_wh[0] = job.world.energy.get_floors(0.0)[0] + 0.15
+    budget = job.planner.budget
+    transfer_wh = STATE_MODEL_COUNT * budget.leaf_wh[0]
+    levels_wh[0] += 0.9 * transfer_wh - budget.compute_spare_energy(snapshot, 0.0)[0]
     assert planner.schedule_epoch(replace(snapshot, levels_wh=levels_wh)).successor not in (None, 0)
