@@ -13,7 +13,9 @@
 **Fix.** Such a commit has no energy and idle levels, and it settles the plan in the meter. A standby that closes the same epoch does not know this, so its commit still charges the whole plan.
 The summary counts the commit that the ground has received. `check` had preferred the leader's own, which would have failed such a run, and now follows the summary.
 
-In a run without unscheduled failures, `check` reports `summary-mismatch` if a leader plans on after a commit that charges a plan without any debit. The script's job now reaches its target, and reports the 6.25 Wh that were debited.
+In a finished run with `low_income` and without unscheduled failures, `check` reports `summary-mismatch` if a leader plans on after a commit that charges a plan without any debit. The script's job now reaches its target, and reports the 6.25 Wh that were debited.
+The rule first applied to every history. Simulator seed 5000001 then failed, because a leader's write of its debit failed, which nothing records.
+Such a plan stays charged: the write may succeed when the plan is repeated.
 
 **Cost.** One optional field of `Commit` (format 9).
 

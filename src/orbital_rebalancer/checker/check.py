@@ -29,7 +29,7 @@ from orbital_rebalancer.checker.run_files import (
     read_summary,
     read_tensor_file,
 )
-from orbital_rebalancer.checker.summary.fault_counts import is_undisturbed
+from orbital_rebalancer.checker.summary.fault_counts import has_low_income, is_undisturbed
 from orbital_rebalancer.checker.summary.parts import check_summary_parts
 from orbital_rebalancer.checker.summary.tables import FIRST_TABLE_FORMAT_VERSION, check_tables
 from orbital_rebalancer.checker.summary.values import MarginRules, check_summary
@@ -204,7 +204,10 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         debits = debits._replace(bundle_loads=bundle_loads)
         check_summary(summary, run, debits, margins, findings)
         if is_undisturbed(log, history):
-            BudgetCheck(world, log, history, findings).check_undebited_charges()
+            budget = BudgetCheck(world, log, history, findings)
+            budget.check_undebited_charges()
+            if has_low_income(log):  # Another cause is a failed write, which nothing records.
+                budget.check_unsent_plans()
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         check_summary_parts(summary, findings)
         if summary.get("format_version") not in range(FIRST_TABLE_FORMAT_VERSION):

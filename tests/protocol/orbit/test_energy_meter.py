@@ -29,6 +29,7 @@ from support.orbit_scripts import extend_job
 from support.recording import Recording, get_codes
 from support.true_worlds import build_rate_fault
 
+from orbital_rebalancer.checker.energy.budget import BudgetCheck
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.protocol.ground.energy_meter import EnergyMeter, compute_charged_wh
 from orbital_rebalancer.protocol.leading.epoch import EpochOutcome
@@ -253,6 +254,9 @@ def test_plan_that_its_leader_refuses_is_not_charged(tmp_path):
 
 
 def test_check_finds_a_charge_for_an_unsent_plan(tmp_path, monkeypatch):
+    """A recording has no summary, with which `check` applies this rule."""
+    monkeypatch.setattr(BudgetCheck, "check_charges", BudgetCheck.check_unsent_plans)
+    assert get_violation_codes(run_drained_leader(tmp_path)) == set()
     is_unsent = property(lambda _: False, lambda *_: None)
     monkeypatch.setattr(EpochOutcome, "is_unsent", is_unsent, raising=False)
     assert get_codes(Recording.from_cluster(run_drained_leader(tmp_path)).check()) == {

@@ -41,7 +41,6 @@ from orbital_rebalancer.checker.log.leadership import check_leadership
 from orbital_rebalancer.checker.log.leases import LeaseCheck
 from orbital_rebalancer.checker.log.steps import StepCheck
 from orbital_rebalancer.checker.recorded_run import RecordedRun
-from orbital_rebalancer.checker.summary.fault_counts import is_undisturbed
 from orbital_rebalancer.checker.summary.values import select_results
 from orbital_rebalancer.checker.tiles.captures import CaptureCheck
 from orbital_rebalancer.checker.tiles.checksum_sums import check_checksum_sums
@@ -138,8 +137,6 @@ class Replay:
             stores = ChainMap({log.satellite_count: ground.verify_files()}, verified.stores)
             self._check_log(terms)
             budget.check_charges()
-            if is_undisturbed(log, history):
-                budget.check_unsent_plans()
             for batch_findings, summary in results:
                 findings.merge_findings(batch_findings)
                 summaries.append(summary)
