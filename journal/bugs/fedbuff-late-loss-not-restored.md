@@ -15,3 +15,6 @@ Transfers still take at most half of the time. An epoch that moves tiles keeps i
 **Cost.** None before the last 90 s. In those, the planner asks the policy a few more times, so a policy that first demands tiles then may move them earlier. The golden jobs are unchanged.
 
 **Test.** `test_tiles_that_are_lost_shortly_before_the_horizon_are_restored` in `tests/protocol/fedbuff/test_fedbuff.py`.
+
+**A later case.** The independent test of the fixes showed that the pause after a *move* was not shortened near the horizon. A disk that was wiped 25 s before the end got none of its 100 tiles back.
+In a job that can lose and restore tiles, that pause now lasts at most a third of the remaining time (`test_last_move_does_not_postpone_a_restoration_beyond_the_horizon`).

@@ -223,6 +223,22 @@ def test_tiles_that_are_lost_shortly_before_the_horizon_are_restored(tmp_path, h
 
 
 @pytest.mark.simulated
+def test_last_move_does_not_postpone_a_restoration_beyond_the_horizon(tmp_path):
+    rows = [f"gs{index},sat{index},0,9000,1e9" for index in range(4)]
+    settings = write_contacts(tmp_path, rows) | {"training.horizon_s": 60, "data.skew": "shards"}
+    settings |= {"training.algorithm": "fedbuff", "training.aggregator": "ground"}
+    settings |= {"training.same_pass_return": True, "training.tiles_per_s": 8}
+    settings |= {"planner.policy": "full", "data.tile_bytes": 1e5, "faults.random_per_hour": 1e-9}
+    job = build_mesh_job(tmp_path, **settings)
+    cluster = build_cluster(job, [build_fault("wipe_live_disk", (0,), 35, 35)], job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    assert any(len(commit.lost) for commit in list_records(cluster, Commit))
+    assert not cluster.leader.committed.ownership.is_missing.any()
+
+
+@pytest.mark.simulated
 def test_restoration_leaves_the_budget_to_the_sessions(tmp_path):
     faults = [build_fault("wipe_disk", (0,), 100, 100)]
     settings = {"data.tile_bytes": 2.5e7, "energy.compute_w": 1, "training.objective": "accuracy"}

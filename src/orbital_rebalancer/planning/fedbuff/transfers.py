@@ -101,6 +101,9 @@ class TransferScheduler:
         if not (len(schedule.transfers) or has_receipts) or schedule.deadline_s > self._get_end_s():
             return self._schedule_poll(undelayed)
         next_s = 2 * schedule.deadline_s - start_s
+        if demand and self._may_restore_tiles():  # A late loss needs an epoch before the end.
+            remaining_s = self._get_end_s() - schedule.deadline_s
+            next_s = min(next_s, schedule.deadline_s + MAX_REMAINING_SHARE * remaining_s)
         exchange = Exchange(
             sessions=np.zeros(0, SESSION),
             next_transfer_s=next_s,
@@ -114,6 +117,10 @@ class TransferScheduler:
         hops, count = schedule.select_tile_hops(), self._world.satellite_count
         hops = hops[schedule.transfers["source"][hops["transfer"]] < count]
         return sum_energy_wh(self._world.energy.build_loads(hops, schedule.training))
+
+    def _may_restore_tiles(self) -> bool:
+        faults = self._scenario.faults
+        return bool((faults.schedule or faults.has_random_faults) and self._scenario.ground.archive)
 
     def _get_end_s(self) -> float:
         return min(self._scenario.training.horizon_s, self._world.contacts.end_s)
@@ -157,9 +164,8 @@ class TransferScheduler:
 
     def _list_poll_times_s(self, snapshot: PlannerInput) -> FloatArray:
         """Return when each owner is due for a poll, since without a session it reports no loss."""
-        faults, horizon_s = self._scenario.faults, self._scenario.training.horizon_s
-        may_lose_tiles = faults.schedule or faults.has_random_faults
-        if not (may_lose_tiles and self._scenario.ground.archive and snapshot.exchange):
+        horizon_s = self._scenario.training.horizon_s
+        if not (self._may_restore_tiles() and snapshot.exchange):
             return np.full(len(snapshot.silent), math.inf)
         times_s = snapshot.exchange.clients["plan_s"] + POLL_INTERVAL_SHARE * horizon_s
         is_owner = (snapshot.held_counts + snapshot.missing_counts).any(axis=1)
