@@ -385,7 +385,8 @@ def test_leadership_transfer_that_arrives_twice_stays_within_the_budget(tmp_path
 
     monkeypatch.setattr(time_service, "MAX_BATCH_HOP_COUNT", 0)  # A batch has no such reply.
     job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2, "training.horizon_s": 400})
-    cluster = run_job(job, successors={2: 1})
+    # The ground's answer to a heartbeat would stop the second leader while it awaits a plan's end.
+    cluster = run_job(job, [build_fault("crash", (4, 5), 9, 70)], successors={2: 1})
     assert sum(entry.cause == "handover" for entry in list_records(cluster, Succession)) == 2
     assert "is exhausted" in list_records(cluster, Finish)[0].reason
     assert get_violation_codes(cluster) == set()

@@ -24,8 +24,9 @@ def get_grant_interval_s(cluster):
 @pytest.mark.parametrize("budget", [{}, {"training.energy_budget_wh": 100}])
 @pytest.mark.parametrize("targets", [(4,), ()], ids=["station", "coordinator"])
 def test_hop_starts_again_after_the_senders_outage(tmp_path, targets, budget):
+    """The job ends before the fast contact, which would carry 256 parcels of each checkpoint."""
     settings = write_contacts(tmp_path, ["gs0,sat0,0,80,1000", "gs0,sat0,81,9000,1e9"])
-    job = build_mesh_job(tmp_path, **settings, **budget, **{"training.horizon_s": 120})
+    job = build_mesh_job(tmp_path, **settings, **budget, **{"training.horizon_s": 60})
     start_s, end_s = get_grant_interval_s(run_job(job))
     fault = Fault(start_s + 1, "crash", targets, not targets, end_s - start_s - 2)
     cluster = run_job(job, [fault])
