@@ -170,7 +170,7 @@ ground. A real constellation would have exceeded the budget at that point, so th
   leads and restores only for a class that has lost nearly all tiles. Between two leases, it restores all tiles if that delays
   the next by at most a tenth of the mission time so far, and the job has no energy budget.
 - A parcel's hop fails if a scheduled fault is in force when the hop ends. A shorter fault within it has no effect,
-  unless it stops the sender, which then starts the hop again.
+  unless it stops the sender or the receiver. The hop then starts again.
 - The planner does not slow the training to pay for checkpoints. On 300 kbit/s downlinks one costs 11 Wh, and drained
   relays then deliver versions only as fast as their income allows.
 

@@ -45,16 +45,23 @@ class LinkBursts:
 
     def is_link_down(self, source: int, target: int, start_s: float, end_s: float) -> bool:
         """Whether a burst overlaps the closed interval from start_s to end_s."""
+        return self.find_burst_s(source, target, start_s, end_s) < math.inf
+
+    def find_burst_s(self, source: int, target: int, start_s: float, end_s: float) -> float:
+        """Return the start of the first burst that overlaps that interval, or inf."""
         settings, (low, high) = self._settings, sorted((source, target))
         share = settings.contact_failure_share
         if high >= self._satellite_count:
             share = settings.ground_contact_failure_share
         if not share:
-            return False
+            return math.inf
         key = _mix_bits(self._key, low << 32 | high)
         phase = _scale_to_unit(key)
         first, last = (math.floor(time_s / settings.burst_s + phase) for time_s in (start_s, end_s))
-        return any(_scale_to_unit(_mix_bits(key, slot)) < share for slot in range(first, last + 1))
+        for slot in range(first, last + 1):
+            if _scale_to_unit(_mix_bits(key, slot)) < share:
+                return (slot - phase) * settings.burst_s
+        return math.inf
 
 
 class BitFlips:

@@ -142,6 +142,18 @@ class FaultGate:
         has_burst = self._has_burst(source, target, start_s, time_s)
         return has_burst or self._has_link_fault(source, target, time_s)
 
+    def find_link_cut_s(self, source: int, target: int, start_s: float, end_s: float) -> float:
+        """Return when the link loses its carrier by a fault of its own, if by end_s, or else inf.
+
+        A burst or a rate of 0 counts only if it lasts beyond start_s.
+        """
+        times_s = [self._find_link_fault_s(source, target)]
+        if (world := self._world) and world.bursts:
+            times_s.append(world.bursts.find_burst_s(source, target, start_s, end_s))
+        if world and (factors := world.rates.get_link(source, target)):
+            times_s += (step[0] for step in factors.iterate_steps(start_s, end_s) if not step[2])
+        return min(times_s) if min(times_s) <= end_s else math.inf
+
     def has_carrier(self, source: int, target: int, time_s: float) -> bool:
         """Whether an open contact between two nodes works at time_s: its link, and both ends."""
         return not self.is_link_cut(source, target, time_s) and not any(
@@ -149,12 +161,17 @@ class FaultGate:
             for fault in self._process_faults
         )
 
-    def _has_link_fault(self, source: int, target: int, time_s: float) -> bool:
-        for fault, nodes in self._link_faults:
+    def _find_link_fault_s(self, source: int, target: int) -> float:
+        """Return the start of the first partition or link_drop that cuts the link, or inf."""
+        for fault, nodes in reversed(self._link_faults):
             end_count = sum(
                 node in nodes or (fault.includes_coordinator and node >= self._satellite_count)
                 for node in (source, target)
             )
-            if fault.time_s <= time_s and end_count == (1 if fault.kind == "partition" else 2):
-                return True
-        return self._station_stops_s.get(max(source, target), math.inf) <= time_s
+            if end_count == (1 if fault.kind == "partition" else 2):
+                return fault.time_s
+        return math.inf
+
+    def _has_link_fault(self, source: int, target: int, time_s: float) -> bool:
+        stop_s = self._station_stops_s.get(max(source, target), math.inf)
+        return min(stop_s, self._find_link_fault_s(source, target)) <= time_s

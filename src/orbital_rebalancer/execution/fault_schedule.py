@@ -7,6 +7,7 @@ damaged, at the next boundary between attempts, when all its earlier effects are
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -315,7 +316,27 @@ class FaultSchedule:
                 break  # The time service must see each outage, since it polls at its end.
             merges.append((targets, later_s))
         recoveries = recoveries_s, ground_recovery_s, stations_s
-        return FaultTimeline(boundary_s, next_fault_s, *recoveries, merges)
+        stops = self._map_stops(boundary_s, required_s)
+        return FaultTimeline(boundary_s, next_fault_s, *recoveries, merges, *stops)
+
+    def _map_stops(
+        self, start_s: float, end_s: float
+    ) -> tuple[dict[float, tuple[int, ...]], tuple[float, ...]]:
+        """Return FaultTimeline.stops and ground_stops_s for the times after start_s up to end_s."""
+        rows = map(self._rows.__getitem__, reversed(self._future_indices))
+        faults = [
+            *self._active.values(),
+            *takewhile(lambda row: _get_activation_s(row) <= end_s, rows),
+        ]
+        if self._outages is not None and end_s < math.inf:
+            faults += (fault for _, fault in self._outages.iterate_faults(end_s, end_s))
+        stops, ground_stops_s = defaultdict[float, set[int]](set), set()
+        for fault in faults:
+            if start_s < fault.time_s <= end_s and fault.kind in _DISABLING_KINDS:
+                stops[fault.time_s].update(fault.targets)
+                if _is_ground_outage(fault):
+                    ground_stops_s.add(fault.time_s)
+        return {key: tuple(nodes) for key, nodes in stops.items()}, tuple(ground_stops_s)
 
     def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
         """A restarted host does not repeat faults, but keeps their targets down."""

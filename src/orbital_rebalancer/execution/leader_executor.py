@@ -90,7 +90,7 @@ class LeaderExecutor:
                 down = faulty | self.down_satellites
                 gate = self.gate
                 return effects.ClusterState(
-                    timeline, down, gate.is_parcel_blocked, gate.measure_link
+                    timeline, down, gate.is_parcel_blocked, gate.measure_link, gate.find_link_cut_s
                 )
             case _:
                 raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")

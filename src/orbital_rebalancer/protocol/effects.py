@@ -258,6 +258,10 @@ class FaultTimeline(msgspec.Struct, frozen=True):
     """The same for each station's, by node."""
     merges: list[tuple[tuple[int, ...], float]] = []
     """(satellites, time of the following boundary) of the next boundaries that only stop those."""
+    stops: dict[float, tuple[int, ...]] = {}
+    """By the time of each of the next boundaries, the satellites and stations that stop then."""
+    ground_stops_s: tuple[float, ...] = ()
+    """Those of these boundaries at which the coordinator stops, and so every station."""
 
 
 class ClusterState(NamedTuple):
@@ -270,6 +274,8 @@ class ClusterState(NamedTuple):
     """Of the source, the target, and the start and end of a hop."""
     measure_link: Callable[[int, int, float], float]
     """Of the source, the target and a time. See MeasureLinks."""
+    find_link_cut_s: Callable[[int, int, float, float], float]
+    """Of the arguments of is_link_cut: when a link fault or a burst begins, or inf."""
 
     def get_recovery_s(self, satellite: int) -> float:
         return self.timeline.recoveries_s.get(satellite, 0.0)

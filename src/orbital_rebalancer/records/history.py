@@ -129,7 +129,8 @@ class LoadDebited(SatelliteEvent, frozen=True):
     key: str
     """For a parcel, "send BUNDLE.INDEX at TIME_S" or "receive BUNDLE.INDEX at TIME_S".
 
-    INDEX is followed by ".COPY" unless ParcelSent.copy is 0.
+    INDEX is followed by ".COPY" unless ParcelSent.copy is 0. The key starts with "send-partial"
+    if a fault stops the sender within the hop, and with "receive-partial" if no parcel arrives.
 
     "step EPOCH at TIME_S" for a standby's step.
     """

@@ -113,3 +113,10 @@ class OutageCheck:
         for debit in compress(debits, self._find_down(indices, satellites, times_s, times_s)):
             message = f"satellite {debit.satellite} debits {debit.key!r} while it is down"
             findings.add_violation(_CODE, message)
+        starts_s, ends_s = np.transpose([(item.loads[0][0], item.loads[-1][1]) for item in debits])
+        # With the bounds exchanged, the outage begins before a hop's end and ends after its start.
+        overlaps_outage = self._find_down(indices, satellites, ends_s, starts_s)
+        for debit in compress(debits, overlaps_outage):
+            if debit.key.startswith(("send", "receive")):
+                message = f"satellite {debit.satellite} was down during the hop {debit.key!r}"
+                findings.add_violation(_CODE, message)

@@ -177,6 +177,14 @@ class Arrival(msgspec.Struct, frozen=True, tag=True):
     segments: Segments
 
 
+class PartialHop(msgspec.Struct, frozen=True, tag=True):
+    """The radio has run for the parcel key, but no Transmit or Arrival will debit that."""
+
+    key: str
+    segments: Segments
+    is_sender: bool
+
+
 class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     """Whether target has taken custody of the parcel key. segments are those of Transmit."""
 
@@ -201,7 +209,7 @@ class Status(msgspec.Struct, frozen=True, tag=True):
     due_s: float = math.inf
     parcels: list[Parcel] = []
     is_refused: bool = False
-    """Whether the node lacked the energy for a Transmit or an Arrival."""
+    """Whether the node lacked the energy for a Transmit, an Arrival or a PartialHop."""
     is_durable: bool = True
     """False if its disk failed. The call then had no effect."""
     committed_checkpoint: str = ""
@@ -318,7 +326,7 @@ class Confirmation(msgspec.Struct, frozen=True, tag=True):
     """For an AttemptRequest, the part of Commit.wall_s that has passed."""
 
 
-Call = Poll | Wake | Transmit | Arrival | Acknowledge
+Call = Poll | Wake | Transmit | Arrival | PartialHop | Acknowledge
 BatchCall = ReadParcels | PrepareHops | CommitHops
 Request = (
     PlanRequest

@@ -30,6 +30,11 @@ class Transmission(NamedTuple):
     """The measured rate over the planned one, if the sender aborts."""
 
 
+def clip_segments(segments: Segments, time_s: float) -> Segments:
+    """Return the parts of segments before time_s."""
+    return [(start_s, min(end_s, time_s)) for start_s, end_s in segments if start_s < time_s]
+
+
 class _EpochHops(NamedTuple):
     deadline_s: float
     contacts: IntArray

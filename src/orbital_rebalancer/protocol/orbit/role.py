@@ -33,6 +33,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Call,
     ChargeRequest,
     Parcel,
+    PartialHop,
     Poll,
     SaveParts,
     Status,
@@ -111,8 +112,11 @@ _FRAGMENTS_DECODER = build_decoder(list[bytes])
 _STATE_DECODER = build_decoder(CommittedState)
 
 
-def build_hop_debit_key(parcel_key: str, is_sender: bool, time_s: float) -> str:
-    return f"{'send' if is_sender else 'receive'} {parcel_key} at {time_s}"
+def build_hop_debit_key(
+    parcel_key: str, is_sender: bool, time_s: float, is_partial: bool = False
+) -> str:
+    action = ("send" if is_sender else "receive") + ("-partial" if is_partial else "")
+    return f"{action} {parcel_key} at {time_s}"
 
 
 class OrbitRole:
@@ -186,6 +190,12 @@ class OrbitRole:
                 return replace(self._build_status(), is_refused=True)
             yield from forwarder.transmit_parcel(parcel, call)
             return self._build_status()
+        if isinstance(call, PartialHop):  # It changes no parcel, so a new service can repeat it.
+            if not (yield from self._debit_hop(call.key, call, time_s)):
+                return replace(self._build_status(), is_refused=True)
+            self._state.bundle_queue.clock_s = time_s
+            self._encode_parts(has_replica_changed=False)
+            return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
         if isinstance(call, Arrival):
             is_repeat = self._state.bundle_queue.last_arrival == (call.parcel.key, time_s)
             if not (is_repeat or (yield from self._debit_hop(call.parcel.key, call, time_s))):
@@ -264,11 +274,14 @@ class OrbitRole:
     def _can_take_over(self) -> bool:
         return self._replica is not None and not (self._waiting or self._state.leader_state)
 
-    def _debit_hop(self, parcel_key: str, call: Transmit | Arrival, time_s: float) -> Effects[bool]:
-        member, energy, is_sender = self._member, self._config.energy, isinstance(call, Transmit)
+    def _debit_hop(
+        self, parcel_key: str, call: Transmit | Arrival | PartialHop, time_s: float
+    ) -> Effects[bool]:
+        member, energy = self._member, self._config.energy
+        is_sender = call.is_sender if isinstance(call, PartialHop) else isinstance(call, Transmit)
         power_w = float((energy.transmit_w if is_sender else energy.receive_w)[member.satellite])
         loads = [(*segment, power_w) for segment in call.segments]
-        key = build_hop_debit_key(parcel_key, is_sender, time_s)
+        key = build_hop_debit_key(parcel_key, is_sender, time_s, isinstance(call, PartialHop))
         if not self._is_debited:
             return (yield from member.debit_loads(key, loads, time_s))
         yield Record(LoadDebited(member.satellite, key, loads))

@@ -47,7 +47,11 @@ from orbital_rebalancer.protocol.orbit.hop_forecast import (
     predict_hops,
 )
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
-from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy, Transmission
+from orbital_rebalancer.protocol.orbit.link_occupancy import (
+    LinkOccupancy,
+    Transmission,
+    clip_segments,
+)
 from orbital_rebalancer.records.codec import build_decoder, encode, encode_packed
 from orbital_rebalancer.records.facts import BatchedHop, Charge, ChargedLoad
 from orbital_rebalancer.records.log import Delivery, Plan
@@ -86,6 +90,8 @@ class TimeService:
         self._recoveries_s: dict[int, float] = {}
         """When each last left _failures. A later call at that time may still change its parcels."""
         self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
+        self._timeline = effects.FaultTimeline()
+        """Of the last search for an event."""
         self._needs_poll = log.committed.lease > 0
         self._polled_epoch = self._call_count = 0
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
@@ -113,6 +119,8 @@ class TimeService:
             assert due_s < math.inf, "a lease ends at the horizon"
             if kind == HOP and (yield from self._run_batch(state)):
                 continue
+            if kind == FAULT:
+                yield from self._debit_stopped_hops(state, due_s)
             self._time_s = max(self._time_s, self._journal.time_s, due_s)
             is_suspended = self.manager.is_suspended(self._time_s, state.timeline.ground_recovery_s)
             if (kind, node) == (WAKE, self._ground) and is_suspended:
@@ -132,13 +140,15 @@ class TimeService:
                 yield from self._call_node(node, wake)
 
     def _find_next_event(self, timeline: effects.FaultTimeline) -> Event:
-        events = []
+        events, self._timeline = [], timeline
         cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
         for node, status in self._statuses.items():
             ready_s = min([ready_s, *(parcel.ready_s for parcel in status.parcels)])
             for index, parcel in list_queue_heads(status.parcels):
                 hop = cached.get((node, parcel)) or self._find_transmission(parcel)
-                if node == self._ground and self._has_sender_just_recovered(hop, timeline):
+                if self._has_just_recovered(hop.target, hop):
+                    hop = self._find_transmission(parcel)
+                if node == self._ground and self._has_just_recovered(hop.source, hop):
                     hop = hop._replace(due_s=self._time_s, segments=[], is_complete=False)
                 self._transmissions[node, parcel] = hop
                 events.append((hop.due_s, HOP, node, index))
@@ -147,9 +157,10 @@ class TimeService:
         self._statuses[self._ground] = self.manager.build_status()
         first, *others = sorted(events + self._list_timers(timeline))
         if first[1] == FAULT and self.manager.is_leased:
-            # The stop of a satellite without a status changes no event, so it needs no boundary.
+            # The stop of a satellite without a status or a hop needs no boundary.
+            involved = self._statuses.keys() | {hop.target for hop in self._transmissions.values()}
             for satellites, later_s in timeline.merges:
-                if later_s > others[0][0] or not self._statuses.keys().isdisjoint(satellites):
+                if later_s > others[0][0] or not involved.isdisjoint(satellites):
                     break
                 first = later_s, FAULT, 0, 0
         return first
@@ -160,14 +171,18 @@ class TimeService:
         events += [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
         return events + [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
 
-    def _has_sender_just_recovered(
-        self, hop: Transmission, timeline: effects.FaultTimeline
-    ) -> bool:
-        """Whether an outage of the sending station ends now, within hop."""
-        recovery_s = timeline.station_recoveries_s.get(hop.source, 0.0)
-        if not hop.segments or max(recovery_s, timeline.ground_recovery_s) != self._time_s:
+    def _get_recovery_s(self, node: int) -> float:
+        """Return the latest end of the outages of a satellite or a station that have begun."""
+        timeline = self._timeline
+        if node < self._ground:
+            return timeline.recoveries_s.get(node, 0.0)
+        return max(timeline.station_recoveries_s.get(node, 0.0), timeline.ground_recovery_s)
+
+    def _has_just_recovered(self, node: int, hop: Transmission) -> bool:
+        """Whether an outage of node ends now, within hop."""
+        if not hop.segments or self._get_recovery_s(node) != self._time_s:
             return False
-        return hop.segments[0][0] < self._time_s < hop.due_s
+        return hop.segments[0][0] < self._time_s <= hop.due_s
 
     def _find_counted_hops_end_s(self) -> float:
         """Return when the hops that began before the job's result end, and so are debited."""
@@ -180,9 +195,14 @@ class TimeService:
     def _find_transmission(
         self, parcel: Parcel, occupancy: LinkOccupancy | None = None
     ) -> Transmission:
+        """A receiver that returns within a hop has missed a part of it, so the hop ends then."""
         row = self._config.read_contact(parcel.route[0])
         factors = self._config.get_link_factors(*row.item()[:2])
-        return (occupancy or self._journal.occupancy).find_transmission(parcel, row, factors)
+        hop = (occupancy or self._journal.occupancy).find_transmission(parcel, row, factors)
+        if not self._has_just_recovered(hop.target, hop):
+            return hop
+        segments = clip_segments(hop.segments, self._time_s)
+        return Transmission(self._time_s, hop.source, hop.target, segments, is_complete=False)
 
     def _inspect_nodes(self, nodes: Iterable[int]) -> Effects[effects.ClusterState]:
         """Bring the hosts to the present time, unless that can change nothing for nodes."""
@@ -420,9 +440,11 @@ class TimeService:
             has_unknown_status = self._failures.keys() - state.down_satellites
             if node == self._ground and (has_unknown_status or not parcel.is_urgent):
                 yield from self._persist_clock()
+            received = [] if is_delivered else self._list_received_segments(hop, state)
             key = _build_charge_key(parcel, node, self._time_s)
             charges = ChargeWriter(self._log, key, self._time_s)
-            yield from charges.charge_loads(self._list_hop_loads(call))
+            loads = self._list_hop_loads(call) + self._list_radio_loads(target, received, False)
+            yield from charges.charge_loads(loads)
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
             if status is None:
@@ -431,7 +453,11 @@ class TimeService:
                 return
             if (is_sent := not status.is_refused) and is_delivered:
                 reply = yield from self._await_arrival(node, target)
-            if not is_sent or (reply and reply.is_refused):
+            target_status = reply
+            if is_sent and received:
+                partial_hop = calls.PartialHop(parcel.key, received, is_sender=False)
+                target_status = yield from self._call_node(target, partial_hop)
+            if not is_sent or (target_status and target_status.is_refused):
                 yield from charges.refund_loads([target] if is_sent else [node, target])
         acknowledge = calls.Acknowledge(
             parcel.key,
@@ -444,6 +470,66 @@ class TimeService:
             link_factor=1.0 if hop.link_factor is None else hop.link_factor,
         )
         yield from self._call_node(node, acknowledge)
+
+    def _list_received_segments(
+        self, hop: Transmission, state: effects.ClusterState
+    ) -> calls.Segments:
+        """Return when the receiving satellite's radio has run for hop, as far as it has not paid.
+
+        It has paid in _debit_stopped_hops if either end has stopped since the hop began.
+        """
+        if not hop.segments or hop.target >= self._ground or hop.target in state.down_satellites:
+            return []
+        start_s = hop.segments[0][0]
+        if max(map(self._get_recovery_s, (hop.source, hop.target))) > start_s:
+            return []
+        cut_s = state.find_link_cut_s(hop.source, hop.target, start_s, self._time_s)
+        return clip_segments(hop.segments, min(cut_s, self._time_s))
+
+    def _debit_stopped_hops(self, state: effects.ClusterState, fault_s: float) -> Effects[None]:
+        """Debit the hops so far of which an end stops at fault_s, while it can still do that.
+
+        A sender that goes on pays at the hop's end. No node learns anything from these calls.
+        """
+        stopped, time_s = state.timeline.stops.get(fault_s, ()), math.nextafter(fault_s, -math.inf)
+        stops_ground = fault_s in state.timeline.ground_stops_s
+        if not (stopped or stops_ground) or time_s < max(self._time_s, self._journal.time_s):
+            return
+        hops = sorted(self._transmissions.items(), key=lambda item: (item[0][0], item[0][1].key))
+        for (node, parcel), hop in hops:
+            stops_sender, stops_receiver = (
+                end in stopped or (stops_ground and end >= self._ground)
+                for end in (hop.source, hop.target)
+            )
+            if not (hop.segments and (stops_sender or stops_receiver)):
+                continue
+            hop = self._find_transmission(parcel)
+            if not (segments := clip_segments(hop.segments, time_s)):
+                continue
+            self._time_s, partial_hops = time_s, {}
+            if stops_sender and node != self._ground:
+                partial_hops[node] = calls.PartialHop(parcel.key, segments, is_sender=True)
+            if received := self._list_received_segments(hop, state):
+                partial_hops[hop.target] = calls.PartialHop(parcel.key, received, is_sender=False)
+            yield from self._debit_partial_hops(
+                _build_charge_key(parcel, node, time_s), partial_hops
+            )
+
+    def _debit_partial_hops(
+        self, key: str, partial_hops: dict[int, calls.PartialHop]
+    ) -> Effects[None]:
+        """partial_hops is by satellite, with the sender first. If it refuses, nothing was sent."""
+        charges, unpaid = ChargeWriter(self._log, key, self._time_s), list(partial_hops)
+        yield from charges.charge_loads(
+            load
+            for satellite, call in partial_hops.items()
+            for load in self._list_radio_loads(satellite, call.segments, call.is_sender)
+        )
+        for satellite, call in partial_hops.items():
+            if (status := (yield from self._call_node(satellite, call))) and status.is_refused:
+                yield from charges.refund_loads(unpaid)
+                return
+            unpaid.remove(satellite)
 
     def _run_batch(self, state: effects.ClusterState) -> Effects[bool]:
         """Run the next hops together, if there are several. Return whether anything has run."""
@@ -541,12 +627,18 @@ class TimeService:
         yield from self._persist_clock()
 
     def _list_hop_loads(self, call: calls.Transmit) -> list[ChargedLoad]:
-        energy, radios = self._config.energy, []
-        if call.source < self._ground:
-            radios.append((call.source, float(energy.transmit_w[call.source])))
-        if call.is_delivered and call.target < self._ground:
-            radios.append((call.target, float(energy.receive_w[call.target])))
-        return [(node, *segment, power_w) for node, power_w in radios for segment in call.segments]
+        received = call.segments if call.is_delivered else []
+        sender_loads = self._list_radio_loads(call.source, call.segments, True)
+        return sender_loads + self._list_radio_loads(call.target, received, False)
+
+    def _list_radio_loads(
+        self, node: int, segments: calls.Segments, is_sender: bool
+    ) -> list[ChargedLoad]:
+        if node >= self._ground:
+            return []
+        energy = self._config.energy
+        power_w = float((energy.transmit_w if is_sender else energy.receive_w)[node])
+        return [(node, *segment, power_w) for segment in segments]
 
     def _persist_clock(self) -> Effects[None]:
         """Append an empty Delivery, so that no later term starts before the current time.
