@@ -1,16 +1,22 @@
 """What becomes of an open lease when the job ends, and what the ground still learns."""
 
+from dataclasses import replace
+
 import pytest
 from support.orbit_jobs import (
+    ScriptedPlanner,
     build_cluster,
+    build_fault,
     build_mesh_job,
     get_violation_codes,
     list_records,
     run_job,
+    wrap_function,
     write_contacts,
 )
 from support.orbit_scripts import extend_job
 
+from orbital_rebalancer.protocol.orbit.leader_outbox import LeaderOutbox
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.history import DiskDamaged, LoadDebited
 from orbital_rebalancer.records.log import Commit, Finish, Lease
@@ -153,3 +159,34 @@ def test_hops_in_progress_at_the_target_are_debited_before_the_job_ends(tmp_path
     extend_job(cluster, job)
     assert list_counted_loads() == loads
     assert max(end_s for _, end_s, _ in loads) > target_s + 1
+
+
+def test_stop_does_not_depend_on_a_later_fault_of_the_running_epoch(tmp_path, monkeypatch):
+    job, sent = build_mesh_job(tmp_path), []
+
+    @wrap_function(monkeypatch, LeaderOutbox, "_send_bundle")
+    def send_bundle(original, outbox, destination, bundle, *arguments):
+        sent.append((outbox._forwarder.time_s, bundle))
+        return original(outbox, destination, bundle, *arguments)
+
+    def list_last_bundles(faults):
+        """Return the confirmation of the stop, and the dismissal of the standby."""
+        sent.clear()
+        cluster = build_cluster(job, faults, ScriptedPlanner(job.planner, standbys=(1,)))
+        evaluate = cluster.leader_config.evaluate
+
+        def evaluate_by_rounds(parameters):
+            return evaluate(parameters) * (1 + (cluster.leader.committed.round_count >= 2))
+
+        cluster.leader_config = replace(cluster.leader_config, evaluate=evaluate_by_rounds)
+        cluster.start_leader()
+        while cluster.run_step():
+            pass
+        assert get_violation_codes(cluster) == set()
+        return sent[-2:]
+
+    expected = list_last_bundles([])
+    stop_s, confirmation = expected[0]
+    fault_s = (stop_s + confirmation.busy_until_s) / 2
+    assert stop_s < fault_s
+    assert list_last_bundles([build_fault("pause", (0,), fault_s, fault_s + 20)]) == expected

@@ -192,10 +192,10 @@ class LeaderOutbox:
             return math.inf
         return routing.arrival_s + self._compute_interval_s(routing.arrival_s)
 
-    def confirm_stop(self) -> Effects[None]:
-        """Send the last bundle of this fork."""
+    def confirm_stop(self, busy_until_s: float) -> Effects[None]:
+        """Send the last bundle of this fork, whose last epoch ends at busy_until_s."""
         heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0)
-        heartbeat = replace(heartbeat, busy_until_s=self._replica.state.time_s)
+        heartbeat = replace(heartbeat, busy_until_s=busy_until_s)
         yield from self._send_bundle(self._ground, heartbeat)
 
     def renew_heartbeat(self, busy_until_s: float) -> Effects[bool]:

@@ -141,9 +141,14 @@ class OrbitLeader:
             elif renewal.needs_reply:
                 yield from outbox.send_heartbeat(self._satellite, leader_state.due_s)
             return True
+        # A running epoch has a commit unless a fault will interrupt it, which nobody knows yet.
+        epoch, end_s = replica.state.epoch, replica.state.time_s
+        if replica.has_open_plan:
+            plan = get_open_plan(replica)
+            epoch, end_s = plan.epoch, plan.schedule.deadline_s
         if is_live and not leader_state.lease_return:
-            yield from outbox.confirm_stop()
-        yield from outbox.dismiss_standbys(replica.state.epoch)
+            yield from outbox.confirm_stop(end_s)
+        yield from outbox.dismiss_standbys(epoch)
         return False
 
     def lead_epoch(self, call: Wake, term: int, slot: int) -> Effects[bool]:
