@@ -18,7 +18,7 @@ The trials had 48 runs of 4 satellites with at most 1 Wh above the reserve, and 
 After a fall of income, the plan stops at the reserve plus the withheld part (`find_plan_stop_s`). Debits and parcels go on until the true shutdown. An amendment keeps the stop of its first plan.
 
 **What remains.** The true margin still decides if the parcels of one satellite and epoch cost more than is withheld and the battery then runs out in that epoch, or if a disk fault has rolled the account back in it.
-The alternative would be a battery below its reserve. `check` cannot see a wrong refusal, since no refusal is recorded.
+A link that `slow_link` has slowed to 1% shows the first case, in `tests/known_issues/test_parcel_hops.py`. The alternative would be a battery below its reserve. `check` cannot see a wrong refusal, since no refusal is recorded.
 
 **Cost.** The updates above, at most one epoch for each fall of income. Two floats in the account of a satellite with a `low_income` fault (format 9). Other jobs do not change.
 
