@@ -13,7 +13,8 @@ from orbital_rebalancer.planning.forecast.strides import take_stride
 def test_stride_transfers_the_leadership_only_if_the_contact_fits_the_state(
     contact_end_s, expected_leader
 ):
-    contacts = connect_pairs([(2, 0)]) + connect_pairs([(0, 1)], 0, contact_end_s, rate_bps=2e8)
+    contacts = connect_pairs([(2, 0)], rate_bps=2e8)
+    contacts += connect_pairs([(0, 1)], 0, contact_end_s, rate_bps=2e8)
     overrides = {"training.aggregator": "orbit", "training.min_participation": "auto"}
     scenario, world = build_table_world(2, contacts, overrides | {"training.algorithm": "shampoo"})
     planner = build_planner(scenario, world, np.full((2, 2), 1000))
