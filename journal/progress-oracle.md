@@ -72,3 +72,21 @@ FedBuff's scripts end after fewer than 15 cycles (13 and 5 for the first two), s
 | The first lease waits for a larger group | Open, likewise |
 
 **The heartbeat, the probe and the probation together take about a third of the mission time so far.** No bound in cycles can hold for them late in a job. The generated faults begin in the first 900 s, where they mostly fit.
+
+## New seeds
+The run at f8cdef9a had the offsets 43,000 to 43,312 of all 16 ranges, and took 4.1 hours of one core. **4,987 of the 5,008 seeds passed.** Of the 21 others, 15 pass at 0c9de45b.
+Every change reorders a seed's events, so that alone proves no fix.
+
+| Seeds | Failure | At 0c9de45b |
+|---|---|---|
+| 12043001, 12043153, 4043128, 7043307 | `check` reports an action during an outage. | Pass |
+| 1043011, 2043035, 43079 | A round of minutes goes around new suspects. | Pass, after two fixes of the planner |
+| 13543079 | The oracle omitted a satellite whose tiles returned during the interval. | Passes, after its fix |
+| 43175, 6043067, 6043100, 6043204, 7043216, 9043297, 13543294 | 16 to 45 cycles. No cause was established. | Pass |
+| 15043162, 15043244 | A late rescue's probe and probation take 25 and 15 cycles. | Fail: the known issue |
+| 15043286 | A rescuer's Grant is refused, and then waits on a relay for a contact 2,200 s later. The ground waits with it for 37 cycles. | Fails |
+| 6043236 | A round of 442 s goes around three suspects. | Fails |
+| 14543062 | The ground trains nothing during an epoch of 83 s that restores tiles. | Fails |
+| 7043063 | Surplus copies outlast the older bound of 60 epochs, behind a backlog of checkpoints. | Fails |
+
+An earlier seed, 7042051, also exceeds that bound of 60 epochs. All three of its gateways lack the energy for a checkpoint's fragments, so the oracle accepts it. That bound was left as it is.
