@@ -36,13 +36,24 @@ These are the rows that had missed their target or had been stopped. Each run wa
 | 15% down | `rings` | 301 | 8001d900 | Stopped at 6,730 s and an accuracy of 0.62 |
 | Random | `rings` | 200, 201 | 8001d900 | **Missed**, with best accuracies of 0.849 and 0.831 |
 | Random | `rings` | 200, 201 | 0cc93ba8 | Reached at 19,237 s; **missed**, with 0.806 |
+| Random | `rings` | 200, 203 | db180ffd with the source change of 77863f11 | **Missed**, with test accuracies of 0.819 and 0.830 |
+| Random | `rings` | 201, 202 | The same | Reached at 28,420 s and 28,737 s |
+| 15% down | `rings` | 302 | The same | **Missed**. The best version had 0.842, and the last 0.60. |
+
+**`rings` still misses its target**, on about half of the seeds with random faults. [Keeping the carried tiles](bugs/suspects-end-carried-tiles.md) removes one traced stall, but these runs show no gain: seed 200 had reached its target before it.
+The other rows were not run again.
 
 ### What stands in the way
 **Random faults in `rings`.** Three quarters of the faults strike a hop with tiles, one every 6 s of a plan, and each lasts 60 s on average. A rendezvous of two planes therefore yields a few dozen tiles of a class, and the leader misses most of the handovers that its path is planned for.
 At 7,624 s the leader of seed 201 moved to another plane, as planned, but the faults cut the tiles that were to follow. It left about 400 collected tiles behind, and had not collected as many again 9,000 s later.
-The path assumes the full rate of a link. Giving it the measured rate is untried: one run takes 20 minutes, and varies about twofold.
+The path assumes the full rate of a link. A trial on 77863f11 assumed a quarter of that rate while rounds lose updates. Seed 202 then reached its target at 14,778 s instead of 28,737 s, but seed 201 missed it.
+One run takes 20 minutes and varies about twofold, so that decides nothing, and the trial is not in the product.
 
 **A needless rescuer in `rings`.** With outages, seed 301, the leader's heartbeat was late, and a rescuer in the neighboring plane was committed at 535 s. The healthy leader did not hear of that for over 3,400 s, and trained over 80,000 samples in vain.
+
+**Suspects that accumulate in `rings`.** With outages, seed 302 had 0.84 at 6,100 s. A rescuer with 28 suspects then ended its lease, and the ground led without a round until 11,831 s.
+It granted the next lease without carried tiles, and with 64 suspects. That leader trained 340 rounds, while the accuracy fell to 0.63. The suspects rose to 97, since few of them are ever probed again.
+The one review of that lease chose no carried tiles even without its suspects. Letting a suspect expire that nobody has probed is untried, and so is why those rounds were not skipped.
 
 **A distant holder in `sparse`.** On seed 322, nobody led the committed fork from 1,442 to 4,845 s. The holder answered, and so was not replaced, but it had drifted away from the stations. Three deliveries of its model failed, and the ground learned of each after 330 to 2,060 s.
 A new rescuer's uplink would have taken about as long as each repetition. A holder that asked again by itself would save about one way of each round trip. That is not built.
