@@ -24,7 +24,7 @@ append_record = StoppedLog.append_record
 
 def append_with_competitor(log, record, index):
     StoppedLog.append_record = append_record
-    limits = replace(record.limits, horizon_s=9.0)
+    limits = replace(record.limits, horizon_s=40.0)
     if {is_first}:
         assert append_record(log, Continuation(previous_hash=b"", limits=limits), index)
         return append_record(log, record, index)
@@ -33,19 +33,19 @@ def append_with_competitor(log, record, index):
 
 StoppedLog.append_record = append_with_competitor
 """
-"""Logs a horizon of 9 s, directly before or after the command's first entry."""
+"""Logs a horizon of 40 s, directly before or after the command's first entry."""
 
 
 @pytest.mark.parametrize(
-    ("is_first", "exit_status", "horizons_s"), [(True, 2, [5, 9]), (False, 0, [5, 7, 9])]
+    ("is_first", "exit_status", "horizons_s"), [(True, 2, [20, 40]), (False, 0, [20, 30, 40])]
 )
 def test_later_horizon_of_another_command_does_not_split_a_reopening(
     tmp_path, is_first, exit_status, horizons_s
 ):
-    options = "--set=training.objective=accuracy", "--set=training.horizon_s=5"
+    options = "--set=training.objective=accuracy", "--set=training.horizon_s=20"
     run_json_command("run", *OPTIONS, *options, "--output", directory := tmp_path / "run")
     source = COMPETITOR_SOURCE.format(is_first=is_first) + MAIN_SOURCE
-    command = [*COMMAND[:-1], source, "resume", directory, "--set=training.horizon_s=7"]
+    command = [*COMMAND[:-1], source, "resume", directory, "--set=training.horizon_s=30"]
     environment = os.environ | SINGLE_THREAD_ENVIRONMENT
     process = subprocess.run(
         command, capture_output=True, text=True, timeout=TIMEOUT_S, env=environment
