@@ -21,6 +21,19 @@
 
 **The speedup counts conservatively.** The baseline's time is that of its best version, not the horizon. Each run counts only from when its test accuracy stays at the level.
 
+## After FedBuff's passes were fixed
+
+We feared that [a starved FedBuff](bugs/fedbuff-leaves-passes-unused.md) had flattered `planned`, and repeated four methods at commit 48045226. All twelve runs passed `check`.
+
+| Method | 24 h at 1e7ce313 | At 48045226 | Lead of `planned` at 1e7ce313 | At 48045226 |
+|---|---|---|---|---|
+| FedAvg | 79.4 | 78.7 | 4.9x | 3.7x |
+| FedBuff | 75.1 | 75.1 | 8.8x | 7.1x |
+| Asynchronous | 75.0 | 75.1 | 8.8x | 7.4x |
+
+That fear was wrong: this fleet's downlinks are equal and fast, so nobody starved. The leads fell because `planned` itself became slower, with 79.1 after six hours instead of 82.4. It now misses the goal of 4x.
+These runs do not show which change caused that. They also predate two later changes: seeds now vary the orbital phase, and FedBuff's energy omits the trainings that end after the horizon.
+
 ## What remains
 
 - `async` takes 15,000 server steps of about 155 ms. Encoding each new broadcast in 3 bits is 55% of that, and evaluating it 12%. The whole study took 77 minutes at commit 1e7ce313,
