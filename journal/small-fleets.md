@@ -33,3 +33,14 @@ processor fleet 11 by 2.5 times.
 | 18 | Processor | 1.4 | My first [fix for few tiles](bugs/fast-satellite-idles-job.md) was too cautious. |
 | 70 | Processor | 2.25 | [A roll-out transferred the leadership where the run refused to](bugs/stride-assumes-refused-transfer.md). |
 | 119 | Processor | 1.54 | [A fast leader released its stages behind a slow downlink](bugs/fast-leader-releases-stages.md). |
+
+## 200 new fleets
+
+Fleets 2000 to 2199 ran once, after these fixes. Only changes for jobs with faults followed in the planner's own rules. **197 passed.** `planned` never missed a target that `none` or `full` reached.
+In 11 fleets, no run as drawn reached the target by the horizon, so those test little. These three failed, and are open:
+
+| Fleet | Resource | Mean times (s) | Ratio | What the trace of seed 0 shows |
+|---|---|---|---|---|
+| 2044 | Stations | 228, 400 | 1.75 | With downlinks of 5 Mbit/s, three of four satellites are drained sooner, and their rounds become slower. I did not separate the downlinks' energy from the reserve for them. |
+| 2121 | Energy | 4,134, 6,385 | 1.54 | The mesh is split. Out of reach, the leader releases every stage, and the job does not end in the pass at 4,066 s. Its larger checkpoints are the likely cause. |
+| 2178 | Processor | 216, 438 | 2.03 | The satellites in reach level off at the target, and the fast one is not among them. One seed does not reach it before their pass ends, and takes 903 s. The others take 228 s and 183 s. |
