@@ -17,6 +17,9 @@ The trials had 48 runs of 4 satellites with at most 1 Wh above the reserve, and 
 **Fix.** `Account.allowance` holds the forecast margin and the withheld part of it. A load is admitted from that margin, less the income that has been lost by its end.
 After a fall of income, the plan stops at the reserve plus the withheld part (`find_plan_stop_s`). Debits and parcels go on until the true shutdown. An amendment keeps the stop of its first plan.
 
+The independent test of that fix added one unused contact of 9,600 bit/s. The plan then withheld its whole margin, and a fall of 10% failed 4 of 5 rounds, with every battery 17 Wh above its reserve.
+At most half of the margin is now withheld (`tests/runs/test_small_income_fall.py`). The 48 trials were not repeated with that limit.
+
 **What remains.** The true margin still decides if the parcels of one satellite and epoch cost more than is withheld and the battery then runs out in that epoch, or if a disk fault has rolled the account back in it.
 A link that `slow_link` has slowed to 1% shows the first case, in `tests/known_issues/test_parcel_hops.py`. The alternative would be a battery below its reserve. `check` cannot see a wrong refusal, since no refusal is recorded.
 

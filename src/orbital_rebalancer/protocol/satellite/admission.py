@@ -23,6 +23,8 @@ EARLIER_MARGIN_S = 120.0
 """Account.earlier_margin starts anew after this time, which is that of four long parcels."""
 RELAYED_MODEL_COUNT = 4
 """Account.allowance withholds the energy to relay this many models of the nominal size."""
+MAX_WITHHELD_SHARE = 0.5
+"""Of a plan's margin. With all of it withheld, the least fall of income would stop the plan."""
 MAX_LOAD_KEY_COUNT = 12
 """More than the debits of one call of the time service."""
 
@@ -97,7 +99,8 @@ def _compute_withheld_wh(
     duration_s = header.deadline_s - header.start_s + MAX_FRAGMENT_S  # A hop may begin earlier.
     battery, relay_s = energy.battery, min(duration_s, RELAYED_MODEL_COUNT * model_hop_s)
     energy_j = (battery.transmit_w + battery.receive_w) * relay_s
-    return min(forecast_wh, (energy_j + battery.compute_w * header.lease.step_s) / HOUR_S)
+    needed_wh = (energy_j + battery.compute_w * header.lease.step_s) / HOUR_S
+    return min(MAX_WITHHELD_SHARE * forecast_wh, forecast_wh, needed_wh)
 
 
 def find_plan_stop_s(
