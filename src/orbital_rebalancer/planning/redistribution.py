@@ -32,7 +32,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_control_epoch,
     omits_connected_satellites,
 )
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import SLOW_LINK_RATIO, get_links
 from orbital_rebalancer.planning.scheduling.pricing import compute_surplus_energy
 from orbital_rebalancer.planning.search.cost_model import LENGTH_RATIOS
 from orbital_rebalancer.planning.search.strategy import Strategy
@@ -46,7 +46,7 @@ from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 
 BUNDLE_DUTY = 0.5
-"""Share of an epoch in which no tile leaves the leading satellite or enters a standby."""
+"""Share of an epoch in which no tile leaves the leader, enters a standby or uses a slow link."""
 
 BASELINE_ENERGY_SHARE = 0.1
 """Of its spare energy, what a satellite without a surplus spends on a built-in policy's moves."""
@@ -398,13 +398,17 @@ class Redistributor:
         """Return what draft leaves, without time for the replicas and checkpoints of a lease."""
         free_counts = self.count_free_tiles(snapshot)
         state = build_routing_state(snapshot, draft.forest, free_counts, budgets_wh)
-        if not draft.standbys:
+        if not (draft.standbys or (snapshot.leader is not None and snapshot.slow_rates)):
             return state
         contacts, start_s = self._world.contacts, snapshot.time_s
         end_s = start_s + BUNDLE_DUTY * (draft.forest.deadline_s - start_s)
         indices = contacts.get_overlapping(start_s, end_s)
         rows = contacts.rows[indices]
         is_used = (rows["source"] == snapshot.leader) | np.isin(rows["target"], draft.standbys)
+        is_used &= bool(draft.standbys)
+        # Tiles would leave a slow link no gap, and hold up the checkpoints that it relays.
+        links = get_links(self._world, start_s, end_s, slow_rates=snapshot.slow_rates)
+        is_used |= SLOW_LINK_RATIO * links.rate_bps < rows["rate_bps"]
         hops = np.zeros(is_used.sum(), state.reserved_hops.dtype)
         hops["contact"], hops["start_s"], hops["end_s"] = indices[is_used], start_s, end_s
         return replace(state, reserved_hops=np.concatenate((state.reserved_hops, hops)))
