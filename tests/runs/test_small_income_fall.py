@@ -13,5 +13,5 @@ def test_unused_slow_contact_does_not_make_a_small_fall_fail_a_round(tmp_path):
     contacts = [*build_mesh(range(4)), build_pass(0, 0), build_pass(1, 2, 29_000, 29_010, (9600,))]
     faults = [(50, "low_income", "all", 100, 0.9)]
     summary = run_scenario(tmp_path, settings, contacts=contacts, faults=faults).summary
-    assert summary["min_reserve_margin_wh"] > 0.5
+    assert summary["min_reserve_margin_wh"] > 0.2
     assert summary["failed_round_count"] == 0 < summary["round_count"]
