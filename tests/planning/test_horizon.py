@@ -64,17 +64,33 @@ def test_the_planned_accuracy_rises_with_the_horizon_and_ignores_policy_and_budg
     assert build_fixed_planner({"training.objective": "time"}).get_horizon_accuracy() is None
 
 
-def test_a_flat_accuracy_releases_the_stage_although_little_progress_is_predicted():
+def select_stage_after_flat_accuracy(accuracy, counts=BALANCED_COUNTS):
     stage_progress, round_count = StageProgress(Stage.TIED), 60
     for number in range(1, round_count + 1):
         stage_progress = stage_progress.add_rounds(np.full(10, 400), range(number, number + 1), 3.0)
-        stage_progress = stage_progress.add_accuracy(0.7, number)
+        stage_progress = stage_progress.add_accuracy(accuracy, number)
     progress = ProgressState(0.01, round_count, evaluated_progress=1e-4)
     state = PlannerState(progress=progress, stage_progress=stage_progress)
-    planner = build_fixed_planner({"training.horizon_s": 9000})
+    planner = build_fixed_planner({"training.horizon_s": 9000}, counts)
     changes = {"time_s": 1000.0, "round_count": round_count, "planner_state": state.to_bytes()}
     snapshot = replace(planner.build_initial_snapshot(), **changes)
-    assert planner.restore_state(snapshot).stage_progress.stage is not Stage.TIED
+    return planner.restore_state(snapshot).stage_progress.stage
+
+
+def test_a_flat_accuracy_releases_the_stage_although_little_progress_is_predicted():
+    assert select_stage_after_flat_accuracy(0.7) is not Stage.TIED
+
+
+@pytest.mark.parametrize(
+    ("rare_class_count", "accuracy", "is_kept"),
+    [(4, 0.66, True), (4, 0.3, False), (1, 0.85, True), (1, 0.66, False), (0, 0.92, False)],
+)
+def test_a_flat_accuracy_keeps_the_stage_only_if_rare_classes_explain_it(
+    rare_class_count, accuracy, is_kept
+):
+    counts = BALANCED_COUNTS.copy()
+    counts[:, :rare_class_count] = 2
+    assert (select_stage_after_flat_accuracy(accuracy, counts) is Stage.TIED) == is_kept
 
 
 @pytest.mark.parametrize(

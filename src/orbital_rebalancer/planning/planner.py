@@ -235,6 +235,7 @@ class Planner:
             self.profile.calibration,
             forecaster,
             self.world,
+            self._training.has_fixed_duration,
         )
         return state
 

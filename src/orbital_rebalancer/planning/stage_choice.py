@@ -12,7 +12,9 @@ from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL
+from orbital_rebalancer.prediction.formula import SHARE_FLOOR
 from orbital_rebalancer.prediction.predictor import Predictor, get_error_model
+from orbital_rebalancer.prediction.progress import MAX_RECALL
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.recipe import Stage
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -42,6 +44,7 @@ def select_stage(
     calibration: Calibration | None = None,
     predictor: Predictor | None = None,
     world: World | None = None,
+    has_fixed_duration: bool = False,
 ) -> None:
     """Start a new job in the first of stages, or release the present one if that is due.
 
@@ -62,7 +65,10 @@ def select_stage(
         if is_overdue and world and predictor and not is_expected:
             is_overdue = not _awaits_downlink(world, snapshot, predictor)
         is_exhausted = current.is_exhausted(target_accuracy)
-        if is_exhausted and predictor and not is_expected:
+        if is_exhausted and has_fixed_duration and not is_expected:
+            is_kept = _is_limited_by_rare_classes(snapshot, current)
+            is_exhausted = current.is_exhausted(target_accuracy, ignores_accuracy=is_kept)
+        elif is_exhausted and predictor and not is_expected:
             is_kept = _is_within_forecast(state, predictor, target_accuracy)
             is_kept = is_kept or _is_slowed_by_tiles(snapshot, state, predictor, target_accuracy)
             is_exhausted = current.is_exhausted(target_accuracy, ignores_accuracy=is_kept)
@@ -108,6 +114,16 @@ def _is_slowed_by_tiles(
     samples = np.full((1, class_count), CRITICAL_SAMPLE_COUNT * weight / (1 - weight) / class_count)
     ideal_progress = progress.round_count / predictor.predict_rounds(samples)
     return ideal_progress > MIN_SCARCITY_SLOWDOWN * progress.progress
+
+
+def _is_limited_by_rare_classes(snapshot: PlannerInput, stage: StageProgress) -> bool:
+    """Return whether the fleet's rare classes explain a flat accuracy.
+
+    They do if it is at least what a recall of MAX_RECALL gives on the other classes alone.
+    """
+    tile_counts = snapshot.held_counts.sum(0)
+    rare_share = float(np.mean(tile_counts < SHARE_FLOOR * tile_counts.mean()))
+    return rare_share > 0 and stage.means[1] >= (1 - rare_share) * MAX_RECALL
 
 
 def record_stage_rounds(
