@@ -42,6 +42,12 @@ def compute_hop_energy(world: WorldRecord, hops: RecordArray, before_s: float = 
     return float((powers_w * _compute_durations(hops, before_s)).sum()) / 3600
 
 
+def compute_amendment_energy(world: WorldRecord, schedule: Schedule) -> float:
+    """Return what the satellites debit for an amendment. That includes its loopback hops."""
+    powers_w = _compute_hop_powers(schedule.hops, world.transmit_w, world.receive_w)
+    return float(powers_w @ _compute_durations(schedule.hops, np.inf)) / 3600
+
+
 def compute_planned_energy(
     world: WorldRecord, schedule: Schedule, before_s: float = np.inf
 ) -> float:

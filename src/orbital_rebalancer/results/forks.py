@@ -5,7 +5,11 @@ from typing import NamedTuple
 
 from orbital_rebalancer.records.log import Commit, Plan, Succession
 from orbital_rebalancer.records.run_directory import WorldRecord
-from orbital_rebalancer.results.epoch_costs import compute_hop_energy, compute_planned_energy
+from orbital_rebalancer.results.epoch_costs import (
+    compute_amendment_energy,
+    compute_hop_energy,
+    compute_planned_energy,
+)
 from orbital_rebalancer.results.log_reader import LogReader
 
 
@@ -43,7 +47,7 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
         base_epoch = base_epochs[digest] = base_epochs.get(record.previous_hash, 0)
         is_abandoned = reader.has_later_round or digest not in live_digests
         if isinstance(record, Plan) and record.attempt:
-            amendments_wh[record.epoch] = compute_planned_energy(world, record.schedule)
+            amendments_wh[record.epoch] = compute_amendment_energy(world, record.schedule)
             name, end_s = reader.get_leader_name(record.schedule.leader), record.schedule.deadline_s
             rows.setdefault(
                 record.epoch,
