@@ -37,6 +37,7 @@ def test_release_that_rests_on_an_unread_tile_fails_the_seed(monkeypatch):
         5_500_005,
         pytest.param(5700419, id="aborted segment with the number of a lost one"),
         pytest.param(6700697, id="disk that returns between the debit and the report"),
+        pytest.param(5044048, id="training that is deferred until after a scheduled pause"),
     ],
 )
 def test_regression_seed_passes(seed):

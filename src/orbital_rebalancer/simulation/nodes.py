@@ -26,6 +26,7 @@ from orbital_rebalancer.protocol.messages import (
     CallMessage,
     Conflict,
     DeliveryFailure,
+    Message,
     NodeDown,
     Notification,
     Tag,
@@ -150,6 +151,8 @@ class SimulatedSatellite(SimulatedNode):
         self.is_disk_full = False
         self.capture_log = CaptureLog()
         self.camera: Camera | None = None
+        self._last_event_gate: FaultGate | None = None
+        """A satellite's process loads faults only for an event, so a deferred training uses it."""
         gauge = self.gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(simulation.build_leader_config, 0)
@@ -206,7 +209,8 @@ class SimulatedSatellite(SimulatedNode):
         return self.simulation.job.world.contacts.rows[first_index:]
 
     def get_gate(self) -> FaultGate:
-        return self.simulation.build_gate(self._executor.machine.tag, self.endpoint)
+        tag = self._executor.machine.tag
+        return self._last_event_gate or self.simulation.build_gate(tag, self.endpoint)
 
     def send_notification(self, notification: Notification) -> None:
         assert not isinstance(notification, Timeout | Tick)
@@ -215,13 +219,18 @@ class SimulatedSatellite(SimulatedNode):
     def receive_frame(self, frame: bytes) -> None:
         message = MESSAGE_DECODER.decode(frame)
         if isinstance(message, CallMessage) or not self.simulation.is_obsolete(message.tag):
-            self._executor.handle_event(message)
+            self._handle_event(message)
         if self._executor.machine.needs_training:
             self.post_call("training", lambda: self._executor.train())
 
     def receive_timer_event(self, event: Timeout | Tick) -> None:
         if not self.simulation.is_obsolete(event.tag):
-            self._executor.handle_event(event)
+            self._handle_event(event)
+
+    def _handle_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
+        self._last_event_gate = None
+        self._executor.handle_event(event)
+        self._last_event_gate = self.get_gate()
 
     def handle_link_failure(self, endpoint: int) -> None:
         self._executor.handle_link_failure(endpoint)
