@@ -42,6 +42,7 @@ from orbital_rebalancer.training.models.network import Network
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.training.validation import SAMPLE_COUNTS
 from orbital_rebalancer.transport.links import TILE_WINDOW_BYTES
 
 BASE_MEMORY_BYTES = 130 * 2**20
@@ -396,17 +397,18 @@ def _measure_client_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
 
     def measure_state() -> int:
         with contextlib.suppress(DivergenceError):
-            state = _prepare_trial_update(inputs, recipe)().client_state
+            state = _prepare_trial_update(inputs, recipe, SAMPLE_COUNTS[0])().client_state
             return sum(tensor.nbytes for tensor in state.values())
         return 0
 
     return call_in_worker(measure_state)
 
 
-def _prepare_trial_update(inputs: Inputs, recipe: Recipe) -> Callable[[], ClientResult]:
+def _prepare_trial_update(
+    inputs: Inputs, recipe: Recipe, sample_count: int
+) -> Callable[[], ClientResult]:
     model, validation = inputs.trainer.model, inputs.dataset.validation
     rng = np.random.default_rng(0)
-    sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
     indices = rng.integers(len(validation.labels), size=sample_count)
     tiles, labels = validation.tiles[indices], validation.labels[indices]
     counts = np.bincount(labels, minlength=model.layout.class_count)[np.newaxis]
@@ -420,7 +422,8 @@ def _prepare_trial_update(inputs: Inputs, recipe: Recipe) -> Callable[[], Client
 
 def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
     """Return the peak memory of one update in a forked process. A model worker keeps that much."""
-    run_update = _prepare_trial_update(inputs, recipe)
+    sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
+    run_update = _prepare_trial_update(inputs, recipe, sample_count)
     initial_bytes = psutil.Process().memory_info().rss
     with contextlib.suppress(DivergenceError):
         run_update()
