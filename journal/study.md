@@ -31,8 +31,8 @@ We feared that [a starved FedBuff](bugs/fedbuff-leaves-passes-unused.md) had fla
 | FedBuff | 75.1 | 75.1 | 8.8x | 7.1x |
 | Asynchronous | 75.0 | 75.1 | 8.8x | 7.4x |
 
-That fear was wrong: this fleet's downlinks are equal and fast, so nobody starved. The leads fell because `planned` itself became slower, with 79.1 after six hours instead of 82.4. It now misses the goal of 4x.
-These runs do not show which change caused that. They also predate two later changes: seeds now vary the orbital phase, and FedBuff's energy omits the trainings that end after the horizon.
+That fear was wrong: this fleet's downlinks are equal and fast, so nobody starved. The leads fell because `planned` itself became slower, with 79.1 after six hours instead of 82.4. That missed the goal of 4x.
+The cause was [an early release of the stage](bugs/rare-classes-release-fixed-duration-stage.md). With its fix, `planned` has 82.6, and leads the same runs of FedAvg by 5.1x. The runs in the table predate two later changes: seeds now vary the orbital phase, and FedBuff's energy omits the trainings that end after the horizon.
 
 ## What remains
 

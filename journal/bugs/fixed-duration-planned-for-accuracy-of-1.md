@@ -30,6 +30,7 @@ every fleet counted as short of tiles, and batteries and budgets were kept for a
 - `compute_executed_share` says how much of a predicted outcome the job executes. The batteries' reserve, the budget, the moves' demand and the reviews all use it.
 - A round with automatic samples ends by the horizon, and the site with more progress at the horizon wins.
 - No forecast excuses a flat accuracy, as was already so on the ground. With a target, scarce tiles no longer excuse one below half of the target, unless a class is absent.
+  That slowed the study, so [rare classes now excuse one](rare-classes-release-fixed-duration-stage.md).
 
 The built-in scenario, with one seed:
 
