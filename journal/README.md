@@ -45,6 +45,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 - [search](search.md): One search over leaders, algorithms and moves.
 - [search-rules](search-rules.md): What each rule of the search gains by itself.
 - [random-jobs](random-jobs.md): The search's worst results on random jobs, and their fixes.
+- [nine-scenarios-after-fixes](nine-scenarios-after-fixes.md): Whether the bug fixes have delayed the reference scenarios.
 - [small-fleets](small-fleets.md): Testing that more of a resource does not delay a small, uneven fleet.
 - [ranking](ranking.md): Ranking candidates by their forecasts.
 - [roll-outs](roll-outs.md): Pricing candidates with the real scheduler, and correcting them by the measured pace.

@@ -90,3 +90,12 @@ Every change reorders a seed's events, so that alone proves no fix.
 | 7043063 | Surplus copies outlast the older bound of 60 epochs, behind a backlog of checkpoints. | Fails |
 
 An earlier seed, 7042051, also exceeds that bound of 60 epochs. All three of its gateways lack the energy for a checkpoint's fragments, so the oracle accepts it. That bound was left as it is.
+
+A second run, at b7d62bc7, had the offsets 44,000 to 44,312. **5,001 of its 5,008 seeds passed.**
+
+| Seeds | Failure |
+|---|---|
+| 13044008 | [A lost gauge stops the camera](bugs/lost-gauge-stops-the-camera.md). |
+| 5044048 | [The simulator trained under a later gate](bugs/simulator-trains-under-a-later-gate.md), which is fixed. |
+| 14544118, 15044134, 5044202, 2044213 | 20 to 35 cycles without a version. Not traced. |
+| 7044075 | The older bound of 60 epochs. Not traced. |

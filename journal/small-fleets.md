@@ -44,3 +44,9 @@ In 11 fleets, no run as drawn reached the target by the horizon, so those test l
 | 2044 | Stations | 228, 400 | 1.75 | With downlinks of 5 Mbit/s, three of four satellites are drained sooner, and their rounds become slower. I did not separate the downlinks' energy from the reserve for them. |
 | 2121 | Energy | 4,134, 6,385 | 1.54 | The mesh is split. Out of reach, the leader releases every stage, and the job does not end in the pass at 4,066 s. Its larger checkpoints are the likely cause. |
 | 2178 | Processor | 216, 438 | 2.03 | The satellites in reach level off at the target, and the fast one is not among them. One seed does not reach it before their pass ends, and takes 903 s. The others take 228 s and 183 s. |
+
+## The forecasts of those fleets
+
+The predictor was not fitted to these fleets. Of 1,136 runs of `planned` that were predicted to reach the target and did, 92% lay in their 90% interval. All others were later than its end.
+The 5th, 50th and 95th percentiles of the time over its forecast were 0.83, 1.00 and 1.94. This count was taken shortly before the last runs ended, and omits every run that missed its target or had no predicted time.
+Before the planner's fixes, the share was 79% in 342 runs of other fleets.
